@@ -1,5 +1,7 @@
 # A passing read error erased history
 
+**The handling below has been replaced** by [one policy for read errors](decisions/one-policy-for-read-errors.md).
+
 **Found by** an independent model tester, who took a single node's file descriptors away for half a second.
 
 **How it showed.** The read succeeded on its retry. Ten seconds later the history before it was too old, for good.

@@ -277,7 +277,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
     }
     context
         .host()
-        .readHistory(
+        .runOnHistoryThread(
             () ->
                 Optional.ofNullable(
                     HistoryFileWriter.write(store, name, visitor -> visitAll(batch, visitor))),

@@ -1,6 +1,5 @@
 package dev.keelson.server.history;
 
-import dev.keelson.server.history.files.DamagedHistoryException;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.FileSet.Directory;
 import dev.keelson.server.history.files.HistoryFile;
@@ -118,7 +117,10 @@ final class FileMerger {
     context
         .host()
         .readHistory(
-            () -> write(name, contents),
+            () ->
+                Optional.ofNullable(
+                    HistoryFileWriter.write(context.host().history(), name, contents)),
+            Optional.<HistoryFile.Image>empty(),
             made -> {
               notBeforeMicros = context.now() + (made.isEmpty() ? RETRY_MICROS : 0);
               if (made.isPresent()) {
@@ -131,13 +133,5 @@ final class FileMerger {
               }
               sources.forEach(file -> file.references().release());
             });
-  }
-
-  private Optional<HistoryFile.Image> write(long name, Checkpoint.Contents contents) {
-    try {
-      return Optional.ofNullable(HistoryFileWriter.write(context.host().history(), name, contents));
-    } catch (DamagedHistoryException leftToRetention) {
-      return Optional.empty();
-    }
   }
 }

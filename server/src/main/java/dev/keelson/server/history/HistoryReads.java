@@ -10,7 +10,6 @@ import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.Ranges;
 import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
@@ -326,13 +325,8 @@ final class HistoryReads {
     context
         .host()
         .readHistory(
-            () -> {
-              try {
-                return work.get();
-              } catch (ReadFailedException e) {
-                return new ReadResult(asked.call, Status.NOT_READY, List.of(), 0);
-              }
-            },
+            work,
+            new ReadResult(asked.call, Status.NOT_READY, List.of(), 0),
             result -> {
               files.forEach(file -> file.references().release());
               views.forEach(History.ReadView::close);

@@ -1,10 +1,8 @@
 package dev.keelson.server.history;
 
-import dev.keelson.server.history.files.DamagedHistoryException;
 import dev.keelson.server.history.files.FileCheck;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
-import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.limits.ScrubLimits;
 import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
@@ -88,21 +86,12 @@ final class HistoryScrubber {
     context
         .host()
         .readHistory(
-            () -> advance(check),
+            () -> check.advance(ScrubLimits.SLICE_BYTES) ? Outcome.MORE : Outcome.ENDED,
+            Outcome.FAILED,
             outcome -> {
               check.file().references().release();
-              onSlice(outcome, check.bytes() - before);
+              onSlice(check.file().isDamaged() ? Outcome.ENDED : outcome, check.bytes() - before);
             });
-  }
-
-  private static Outcome advance(FileCheck check) {
-    try {
-      return check.advance(ScrubLimits.SLICE_BYTES) ? Outcome.MORE : Outcome.ENDED;
-    } catch (DamagedHistoryException leftToBackfill) {
-      return Outcome.ENDED;
-    } catch (ReadFailedException mayPass) {
-      return Outcome.FAILED;
-    }
   }
 
   private void onSlice(Outcome outcome, long bytes) {

@@ -72,13 +72,37 @@ public interface Host {
   default void hurryCheckpoint() {}
 
   /**
-   * Runs slow work, such as a read of the store, on another thread, then its sequel on the logic's.
+   * Runs slow work on another thread, then its sequel on the logic's. If it throws, the node halts.
    */
   <T> void read(Supplier<T> work, Consumer<T> then);
 
-  /** Like {@link #read}, on threads of the history's own, so that misses never wait behind it. */
-  default <T> void readHistory(Supplier<T> work, Consumer<T> then) {
+  /** The same on threads of the history's own, so that misses never wait behind it. */
+  default <T> void runOnHistoryThread(Supplier<T> work, Consumer<T> then) {
     read(work, then);
+  }
+
+  /**
+   * Like {@link #read}, for work that reads the disk. The sequel runs even if that fails.
+   *
+   * @param ifUnreadable the result after a {@link ReadFailedException}, which the host has reported
+   */
+  default <T> void readStore(Supplier<T> work, T ifUnreadable, Consumer<T> then) {
+    read(orElse(work, ifUnreadable), then);
+  }
+
+  /** Like {@link #readStore}, on the history's threads. */
+  default <T> void readHistory(Supplier<T> work, T ifUnreadable, Consumer<T> then) {
+    runOnHistoryThread(orElse(work, ifUnreadable), then);
+  }
+
+  private static <T> Supplier<T> orElse(Supplier<T> work, T ifUnreadable) {
+    return () -> {
+      try {
+        return work.get();
+      } catch (ReadFailedException reported) {
+        return ifUnreadable;
+      }
+    };
   }
 
   default HistoryStore history() {

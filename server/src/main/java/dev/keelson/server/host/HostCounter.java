@@ -17,6 +17,7 @@ public enum HostCounter implements Metric {
       "Connections that this node closed for a fault, such as bad input or a limit."),
   PEER_MESSAGES_DROPPED(
       "Messages not sent because the other node was too far behind or had no known address."),
+  DISK_READ_ERRORS("Reads of the data folder that failed. The node's log names the files."),
   WAL_SYNCS("Fsyncs of the write-ahead log."),
   WAL_SLOW_SYNCS("Fsyncs of the write-ahead log that took over 10 milliseconds."),
   WAL_BYTES("Bytes written to the write-ahead log."),

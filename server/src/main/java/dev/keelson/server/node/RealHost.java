@@ -290,7 +290,7 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
-  public <T> void readHistory(Supplier<T> work, Consumer<T> then) {
+  public <T> void runOnHistoryThread(Supplier<T> work, Consumer<T> then) {
     runOn(historyReaders, work, then);
   }
 

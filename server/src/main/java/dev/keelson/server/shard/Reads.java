@@ -12,7 +12,6 @@ import dev.keelson.server.history.History;
 import dev.keelson.server.history.PageSource;
 import dev.keelson.server.history.RangeRead;
 import dev.keelson.server.history.ReadsUnderWay;
-import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.support.CoreContext;
@@ -329,9 +328,9 @@ final class Reads {
             context.count(Counter.READS_DECLINED);
             finish.accept(new ReadResult(request.read.call(), Status.BUSY, List.of(), 0));
           } else if (views.stream().anyMatch(History.ReadView::isPast)) {
-            context.host().readHistory(() -> unlessUnreadable(request, work), finish);
+            context.host().readHistory(work, unreadable(request), finish);
           } else {
-            context.host().read(() -> unlessUnreadable(request, work), finish);
+            context.host().readStore(work, unreadable(request), finish);
           }
         };
     claim[0] =
@@ -339,12 +338,8 @@ final class Reads {
   }
 
   /** Leaves what this disk cannot read to the other replicas, or to a later try. */
-  private static ReadResult unlessUnreadable(Waiting request, Supplier<ReadResult> work) {
-    try {
-      return work.get();
-    } catch (ReadFailedException e) {
-      return new ReadResult(request.read.call(), Status.NOT_READY, List.of(), 0);
-    }
+  private static ReadResult unreadable(Waiting request) {
+    return new ReadResult(request.read.call(), Status.NOT_READY, List.of(), 0);
   }
 
   private void decline(Waiting request, Status status) {

@@ -3,10 +3,10 @@ package dev.keelson.server.node.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.server.node.disk.LostCapacity.Peaks;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.Space;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.slf4j.Logger;
@@ -25,10 +25,10 @@ final class CapacityFile {
   private final Path file;
   private Peaks saved = Peaks.NONE;
 
-  CapacityFile(Path folder, long totalBytes) {
+  CapacityFile(DiskReads reads, Path folder, long totalBytes) {
     file = folder.resolve("capacity");
     try {
-      String line = Files.readString(file, US_ASCII);
+      String line = new String(reads.readAll(file), US_ASCII);
       long[] numbers = Arrays.stream(line.strip().split(" ")).mapToLong(Long::parseLong).toArray();
       if (numbers.length > 2) {
         Peaks found = new Peaks(numbers[1], numbers[2]);

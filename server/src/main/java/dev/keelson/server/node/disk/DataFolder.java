@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
@@ -53,11 +54,13 @@ final class DataFolder implements Closeable {
 
   private final Path path;
   private final int node;
+  private final DiskReads reads;
   private @Nullable FileChannel lock;
   private volatile long database;
   private volatile FormatVersion version = FormatVersion.OLDEST_WRITTEN;
 
-  private DataFolder(Path path, int node, long database) {
+  private DataFolder(DiskReads reads, Path path, int node, long database) {
+    this.reads = reads;
     this.path = path;
     this.node = node;
     this.database = database;
@@ -68,9 +71,10 @@ final class DataFolder implements Closeable {
    *
    * @param database the identity that it must have if it has any, or 0
    */
-  static DataFolder open(Path path, int node, long database, Furnisher furnisher)
+  static DataFolder open(DiskReads reads, Path path, int node, long database, Furnisher furnisher)
       throws IOException {
-    DataFolder folder = new DataFolder(Files.createDirectories(path).toRealPath(), node, database);
+    DataFolder folder =
+        new DataFolder(reads, Files.createDirectories(path).toRealPath(), node, database);
     if (!OPEN_HERE.add(folder.path)) {
       throw folder.inUse();
     }
@@ -92,13 +96,13 @@ final class DataFolder implements Closeable {
     if (!isUsed(path)) {
       throw new UnusableFolderException(path + " is not a Keelson data folder");
     }
-    DataFolder folder = new DataFolder(path.toRealPath(), 0, 0);
+    DataFolder folder = new DataFolder(DiskReads.ofStoppedNode(), path.toRealPath(), 0, 0);
     if (!OPEN_HERE.add(folder.path)) {
       throw folder.inUse();
     }
     try {
       folder.shareLock();
-      folder.formatIn(Files.readString(markerIn(path), StandardCharsets.ISO_8859_1));
+      folder.formatIn(folder.readMarker());
       return folder;
     } catch (IOException | RuntimeException e) {
       folder.close();
@@ -220,7 +224,9 @@ final class DataFolder implements Closeable {
       throw retired();
     } else if (Files.exists(quarantineNote())) {
       throw new UnusableFolderException(
-          path + " must not be used. " + Files.readString(quarantineNote()));
+          path
+              + " must not be used. "
+              + new String(reads.readAll(quarantineNote()), StandardCharsets.UTF_8));
     } else if (isUsed(path)) {
       DurableFiles.sync(path); // The marker's name, if only the process crashed.
       checkMarker();
@@ -284,7 +290,7 @@ final class DataFolder implements Closeable {
   }
 
   private void checkMarker() throws IOException {
-    String text = Files.readString(markerIn(path), StandardCharsets.ISO_8859_1);
+    String text = readMarker();
     int format = formatIn(text);
     version = version.orLater(FormatVersion.ofFolderFormat(format));
     Matcher named = VERSION.matcher(text);
@@ -303,6 +309,10 @@ final class DataFolder implements Closeable {
     if (format < version.folderFormat()) {
       DurableFiles.replace(markerIn(path), marker(database, version));
     }
+  }
+
+  private String readMarker() throws IOException {
+    return new String(reads.readAll(markerIn(path)), StandardCharsets.ISO_8859_1);
   }
 
   private byte[] marker(long identity, FormatVersion written) {

@@ -7,9 +7,9 @@ import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.HostCounter;
-import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DiskReserve;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.Space;
@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An open data folder, as the logic's thread sees it: no call waits for the disk. Behind it, one
- * thread stores checkpoints, one merges them, one scrubs them, and one keeps the figures fresh.
+ * thread stores checkpoints, one merges them, one scrubs them, one rechecks failed reads, and one
+ * keeps the figures fresh.
  */
 public final class Disk implements Closeable {
   /**
@@ -85,6 +86,7 @@ public final class Disk implements Closeable {
   private final Worker checkpointing;
   private final Worker merging;
   private final Worker scrubbing;
+  private final Worker rechecking;
   private final Worker watching;
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
   private final AtomicLong checkpoints = new AtomicLong();
@@ -119,19 +121,21 @@ public final class Disk implements Closeable {
             settings.history(),
             StoreLimits.ofThisProcess().openTables() / 4);
     reserve = new DiskReserve(folder.path());
-    recoveredLog = new RecoveredLog(folder.log(), store.cut());
+    recoveredLog = new RecoveredLog(store.reads(), folder.log(), store.cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     useVersion(folder.version());
-    capacityFile = new CapacityFile(folder.path(), totalBytes());
+    capacityFile = new CapacityFile(store.reads(), folder.path(), totalBytes());
     lostCapacity = new LostCapacity(capacityFile.saved());
     space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
     scrubbing = new Worker("keelson-scrub", new Scrubber(store)::run, halt);
+    rechecking = new Worker("keelson-recheck", store.reads()::keepRechecking, halt);
     watching = new Worker("keelson-disk-watch", this::watch, halt);
     checkpointing.start();
     merging.start();
     scrubbing.start();
+    rechecking.start();
     watching.start();
   }
 
@@ -141,7 +145,7 @@ public final class Disk implements Closeable {
       throw new UnusableFolderException(
           settings.folder() + " has been used by a node. A new database needs an empty folder");
     }
-    claim(settings, List.of(genesis)).close();
+    claim(new DiskReads(), settings, List.of(genesis)).close();
   }
 
   /**
@@ -152,15 +156,22 @@ public final class Disk implements Closeable {
    */
   public static Disk open(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
       throws IOException {
-    return DiskReserve.lendTo(settings.folder(), () -> tryToOpen(settings, onDurable, halt));
+    return open(new DiskReads(), settings, onDurable, halt);
   }
 
-  private static Disk tryToOpen(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
+  static Disk open(
+      DiskReads reads, Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
       throws IOException {
-    DataFolder folder = claim(settings, List.of());
+    return DiskReserve.lendTo(settings.folder(), () -> tryToOpen(reads, settings, onDurable, halt));
+  }
+
+  private static Disk tryToOpen(
+      DiskReads reads, Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
+      throws IOException {
+    DataFolder folder = claim(reads, settings, List.of());
     ObjectStore store = null;
     try {
-      store = ObjectStore.open(folder.store(), StoreLimits.ofThisProcess());
+      store = ObjectStore.open(reads, folder.store(), StoreLimits.ofThisProcess());
       return new Disk(settings, folder, store, onDurable, halt);
     } catch (IOException | RuntimeException e) {
       if (store != null) {
@@ -260,6 +271,7 @@ public final class Disk implements Closeable {
     WriteAheadLog.Totals totals = log.totals();
     List<Measure> own =
         List.of(
+            HostCounter.DISK_READ_ERRORS.of(store.reads().errors()),
             HostCounter.WAL_SYNCS.of(totals.syncs()),
             HostCounter.WAL_SLOW_SYNCS.of(totals.slowSyncs()),
             HostCounter.WAL_BYTES.of(totals.bytes()),
@@ -286,6 +298,7 @@ public final class Disk implements Closeable {
   @Override
   public void close() throws IOException {
     watching.close();
+    rechecking.close();
     scrubbing.close();
     merging.close();
     checkpointing.close();
@@ -296,9 +309,10 @@ public final class Disk implements Closeable {
     }
   }
 
-  private static DataFolder claim(Settings settings, List<WalRecord> firstRecords)
+  private static DataFolder claim(DiskReads reads, Settings settings, List<WalRecord> firstRecords)
       throws IOException {
     return DataFolder.open(
+        reads,
         settings.folder(),
         settings.node(),
         settings.database(),
@@ -327,12 +341,8 @@ public final class Disk implements Closeable {
 
   private void merge() throws IOException, InterruptedException {
     while (true) {
-      try {
-        if (!store.merge(
-            () -> measureSpace().forMerging(reserve.bytes(), totalBytes(), verdict.isFull()))) {
-          store.awaitChange();
-        }
-      } catch (ReadFailedException awaitsRepairOrPasses) {
+      if (!store.tryToMerge(
+          () -> measureSpace().forMerging(reserve.bytes(), totalBytes(), verdict.isFull()))) {
         store.awaitChange();
       }
     }

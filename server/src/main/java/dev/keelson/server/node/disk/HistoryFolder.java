@@ -1,7 +1,6 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.HistoryStore;
-import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DirectIo;
@@ -11,7 +10,6 @@ import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.ObjectStore;
-import dev.keelson.server.node.disk.store.ReadErrors;
 import dev.keelson.server.node.disk.store.StoreSnapshot;
 import dev.keelson.server.node.disk.store.Table;
 import dev.keelson.server.node.disk.store.Tables;
@@ -212,8 +210,6 @@ final class HistoryFolder implements HistoryStore, Closeable {
         LOG.warn("Part of the history is fetched again. {}", damage.damage());
       }
       return false;
-    } catch (IOException e) {
-      throw new ReadFailedException(e);
     }
   }
 
@@ -333,7 +329,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
   }
 
   private Table open(long file) throws IOException {
-    Table table = new Table(pathOf(file), file, handles, ReadErrors.of(store.isStopped()));
+    Table table = new Table(pathOf(file), file, handles, store.reads());
     files.put(file, table);
     return table;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
@@ -24,7 +25,8 @@ class HistoryFolderTest {
     ObjectStore.create(folder);
     Path files = folder.resolve("history");
     LogPosition cut = new LogPosition(3, 8192, 17);
-    try (ObjectStore store = ObjectStore.open(folder, StoreLimits.ofThisProcess());
+    try (ObjectStore store =
+            ObjectStore.open(new DiskReads(), folder, StoreLimits.ofThisProcess());
         var history = new HistoryFolder(files, store, HistoryLimits.DEFAULT, 4)) {
       store.store(
           new Checkpoint(
@@ -64,7 +66,8 @@ class HistoryFolderTest {
   @Test
   void aNewFileCountsBeforeTheDiskIsMeasuredAgain(@TempDir Path folder) throws IOException {
     ObjectStore.create(folder);
-    try (ObjectStore store = ObjectStore.open(folder, StoreLimits.ofThisProcess());
+    try (ObjectStore store =
+            ObjectStore.open(new DiskReads(), folder, StoreLimits.ofThisProcess());
         var history =
             new HistoryFolder(folder.resolve("history"), store, HistoryLimits.DEFAULT, 4)) {
       history.adjust(new Space(0, 100 * MIB, 90 * MIB), 100 * MIB, history.writtenBytes(), 0);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
 import dev.keelson.server.node.disk.wal.LogPosition;
@@ -100,7 +101,8 @@ class LostCapacityTest {
     byte[] large = new byte[8 << 20];
     List<Long> seen = new ArrayList<>();
     ObjectStore.create(folder);
-    try (ObjectStore store = ObjectStore.open(folder, StoreLimits.ofThisProcess());
+    try (ObjectStore store =
+            ObjectStore.open(new DiskReads(), folder, StoreLimits.ofThisProcess());
         var history =
             new HistoryFolder(folder.resolve("history"), store, HistoryLimits.DEFAULT, 4)) {
       history.write(

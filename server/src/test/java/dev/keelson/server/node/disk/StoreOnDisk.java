@@ -1,8 +1,10 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
@@ -11,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A real store and history folder, without the threads that a {@link Disk} runs behind them. */
 public final class StoreOnDisk implements Closeable {
@@ -18,15 +21,39 @@ public final class StoreOnDisk implements Closeable {
   private final HistoryFolder history;
 
   public StoreOnDisk(Path folder) throws IOException {
+    this(folder, new DiskReads(), 1 << 20);
+  }
+
+  public StoreOnDisk(Path folder, DiskReads reads, long indexBytes) throws IOException {
     if (Files.notExists(folder.resolve("store"))) {
       ObjectStore.create(Files.createDirectory(folder.resolve("store")));
     }
-    store = ObjectStore.open(folder.resolve("store"), new StoreLimits(1 << 20, 1000, 64));
+    store = ObjectStore.open(reads, folder.resolve("store"), new StoreLimits(indexBytes, 1000, 64));
     history = new HistoryFolder(folder.resolve("history"), store, HistoryLimits.DEFAULT, 64);
   }
 
   public HistoryStore history() {
     return history;
+  }
+
+  public ObjectStore store() {
+    return store;
+  }
+
+  public long counter(String name) {
+    return valueIn(store.counters(), name);
+  }
+
+  public long gauge(String name) {
+    return valueIn(store.gauges(), name);
+  }
+
+  private static long valueIn(List<Measure> measures, String name) {
+    return measures.stream()
+        .filter(each -> each.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .value();
   }
 
   public byte[] state() {
@@ -44,9 +71,7 @@ public final class StoreOnDisk implements Closeable {
 
   /** Does the merges that are due, and deletes what the history has let go of. */
   public void tidy() throws IOException, InterruptedException {
-    for (boolean worked = true; worked; ) {
-      worked = store.merge(() -> new Space(0, 1L << 30, 0));
-    }
+    while (store.tryToMerge(() -> new Space(0, 1L << 30, 0))) {}
     history.sweep();
   }
 

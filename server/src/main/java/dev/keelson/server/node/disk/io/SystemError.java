@@ -19,6 +19,7 @@ import java.nio.file.FileSystemException;
  * every language, with no wording known here.
  */
 enum SystemError {
+  EIO(5, 5),
   ENOSPC(28, 28),
   EDQUOT(122, 69),
   EINVAL(22, 22),

@@ -3,7 +3,9 @@ package dev.keelson.server.node.disk.io;
 import dev.keelson.server.node.loop.Threads;
 import java.util.function.Consumer;
 
-/** A background thread whose failure halts the node, and which an interrupt ends quietly. */
+/**
+ * A background thread for a job that never ends. If it does, other than by a close, the node halts.
+ */
 public final class Worker implements AutoCloseable {
   /** What the thread does until it is interrupted. */
   public interface Job {
@@ -22,6 +24,7 @@ public final class Worker implements AutoCloseable {
                 () -> {
                   try {
                     job.run();
+                    throw new IllegalStateException("The job of " + name + " has ended");
                   } catch (Throwable e) {
                     if (!closed) {
                       halt.accept(e);

@@ -1,5 +1,6 @@
 /**
- * What the log, the store and the history share: durable file operations, pacing and free space.
+ * What the log, the store and the history share: reading, durable file operations, pacing and free
+ * space.
  */
 @NullMarked
 package dev.keelson.server.node.disk.io;

@@ -2,11 +2,11 @@ package dev.keelson.server.node.disk.store;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.store.Place.Kind;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +59,7 @@ final class Catalog {
   synchronized void recover(List<ManifestEntry> entries) throws IOException {
     IntFunction<NavigableSet<Long>> held = heldSequences();
     for (ManifestEntry entry : entries) {
-      Run run = load(entry);
+      Run run = tables.reads.outlast(() -> load(entry));
       manifest.apply(List.of(Swap.adding(run)));
       usage.add(run);
       if (run.isRetired()) {
@@ -126,7 +126,12 @@ final class Catalog {
     long present = present();
     List<Run> old = archiving.old() instanceof Run archive ? List.of(archive) : List.of();
     List<Run> made = new ArrayList<>(Swap.retiring(old, present).made());
-    made.addFirst(load(new ManifestEntry(++lastId, present, ManifestEntry.PRESENT, place)));
+    try {
+      made.addFirst(load(new ManifestEntry(++lastId, present, ManifestEntry.PRESENT, place)));
+    } catch (ReadFailedException e) {
+      tables.retire(tables.get(place.table()));
+      throw e;
+    }
     List<Swap> swaps = new ArrayList<>(List.of(new Swap(old, made)));
     archiving.stacks().forEach(stack -> swaps.add(Swap.retiring(stack, present)));
     commit(swaps);
@@ -160,10 +165,10 @@ final class Catalog {
       if (run.place().mayHoldValues()) {
         try {
           run.warm();
-        } catch (UncheckedIOException e) {
-          if (!(e.getCause() instanceof ClosedChannelException)) { // If so, it is merged already.
-            throw e.getCause();
-          }
+        } catch (ReadFailedException leftToTheFirstRead) {
+          // The error may pass, or the run is merged already.
+        } catch (UncheckedIOException damage) {
+          throw damage.getCause();
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.ReadFailedException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
@@ -81,7 +82,7 @@ final class DamagedPages {
         }
       }
       return true;
-    } catch (UncheckedIOException indexUnread) {
+    } catch (UncheckedIOException | ReadFailedException indexUnread) {
       return false; // A needless repair does no harm, and its checkpoint brings another look.
     }
   }

@@ -1,8 +1,8 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Directory;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
@@ -33,14 +33,14 @@ final class DeletionArchive {
    *     extent, and only the reads that need its deletions fail
    */
   DeletionArchive(Table table, Place place, IndexCaches indexes, boolean mayBeDamaged)
-      throws IOException {
+      throws UnusableFolderException {
     this.table = table;
     this.place = place;
     this.indexes = indexes;
     directory = indexes.whole().slot();
     try {
       readDirectory().runs().forEach(run -> extents.set(inRegion(run.extent())));
-    } catch (IOException e) {
+    } catch (UnusableFolderException e) {
       if (!mayBeDamaged) {
         throw e;
       }
@@ -81,7 +81,7 @@ final class DeletionArchive {
         for (Run run : readRuns()) {
           runs[inRegion(run.extent())] = run;
         }
-      } catch (IOException e) {
+      } catch (UnusableFolderException e) {
         throw new UncheckedIOException(e);
       }
       directory.put(runs, (long) RUN_HEAP_BYTES * runs.length);
@@ -89,7 +89,7 @@ final class DeletionArchive {
     return runs[inRegion(extent)];
   }
 
-  List<Run> readRuns() throws IOException {
+  List<Run> readRuns() throws UnusableFolderException {
     return readDirectory().runs().stream()
         .map(
             run ->
@@ -97,7 +97,7 @@ final class DeletionArchive {
         .toList();
   }
 
-  Directory readDirectory() throws IOException {
+  Directory readDirectory() throws UnusableFolderException {
     byte[] bytes = table.readSection(place.indexOffset(), place.indexBytes());
     return Directory.CODEC.decodeOwn(bytes, 0, bytes.length - Table.CHECKSUM_BYTES);
   }

@@ -1,8 +1,8 @@
 package dev.keelson.server.node.disk.store;
 
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -84,7 +84,7 @@ final class IndexSummary {
   }
 
   /** Reads the index of one page that the run has. The run has a part's blocks at least. */
-  RunIndex read(Table table, Place place, int page) throws IOException {
+  RunIndex read(Table table, Place place, int page) throws UnusableFolderException {
     int part = 0;
     while (part + PART_LONGS < parts.length && parts[part + PART_LONGS + PAGE_BEFORE] < page) {
       part += PART_LONGS;

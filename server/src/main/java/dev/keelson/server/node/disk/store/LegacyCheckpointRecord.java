@@ -65,7 +65,7 @@ public record LegacyCheckpointRecord(
     Format3 old = file.decode(Codec.of(Format3.class));
     List<Place> runs = new ArrayList<>();
     for (Format3Place run : old.runs()) {
-      runs.add(run.complete(tables));
+      runs.add(tables.reads.outlast(() -> run.complete(tables)));
     }
     return new LegacyCheckpointRecord(runs, old.cut(), old.state(), List.of(), List.of());
   }

@@ -7,6 +7,7 @@ import static java.util.Comparator.comparingLong;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
@@ -71,6 +72,7 @@ final class ManifestLog {
   static final int ENTRY_BYTES = 48;
 
   private final Path folder;
+  private final DiskReads reads;
   private volatile CheckpointRecord record = CheckpointRecord.NONE;
   private volatile byte @Nullable [] state;
 
@@ -82,7 +84,8 @@ final class ManifestLog {
 
   private final AtomicLong writtenBytes = new AtomicLong();
 
-  ManifestLog(Path folder) {
+  ManifestLog(Path folder, DiskReads reads) {
+    this.reads = reads;
     this.folder = folder;
   }
 
@@ -94,10 +97,10 @@ final class ManifestLog {
   List<ManifestEntry> recover(Tables tables) throws IOException {
     VersionedFile file =
         VersionedFile.read(
-            recordIn(folder), LegacyCheckpointRecord.FORMAT_3_VERSION, RECORD_VERSION);
+            reads, recordIn(folder), LegacyCheckpointRecord.FORMAT_3_VERSION, RECORD_VERSION);
     Contents contents =
         file.version() == RECORD_VERSION
-            ? read(file.decode(RECORD_CODEC))
+            ? reads.outlast(() -> read(file.decode(RECORD_CODEC)))
             : LegacyCheckpointRecord.decode(file, tables).migrate();
     record = contents.record();
     state = contents.state();
@@ -140,16 +143,17 @@ final class ManifestLog {
 
   /**
    * Reads the manifest's file, which a quiet store may keep for months and only a start would read.
-   * Returns false if it is damaged, which makes a rollover due. Commits may go on meanwhile.
+   * It throws if that is damaged, which makes a rollover due. Commits may go on meanwhile.
    */
-  boolean scrub() throws IOException {
+  void scrub() throws IOException {
     CheckpointRecord scrubbed = record;
     try {
       readEdits(scrubbed, _ -> {});
-      return true;
     } catch (UnusableFolderException damage) {
       damagedManifest = scrubbed.manifest();
-      return scrubbed.manifest() != record.manifest(); // If so, a rollover has deleted it.
+      if (scrubbed.manifest() == record.manifest()) { // Otherwise a rollover has deleted it.
+        throw damage;
+      }
     }
   }
 
@@ -285,6 +289,7 @@ final class ManifestLog {
 
   private Contents read(CheckpointRecord found) throws IOException {
     Map<Long, ManifestEntry> entries = new Long2ObjectOpenHashMap<>();
+    loggedEntries = 0;
     readEdits(
         found,
         edit -> {
@@ -296,15 +301,16 @@ final class ManifestLog {
         found,
         found.image() == 0
             ? null
-            : VersionedFile.read(imageFile(found.image()), IMAGE_VERSION, IMAGE_VERSION).body(),
+            : VersionedFile.read(reads, imageFile(found.image()), IMAGE_VERSION, IMAGE_VERSION)
+                .body(),
         entries.values().stream().sorted(comparingLong(ManifestEntry::id)).toList());
   }
 
   private void readEdits(CheckpointRecord found, Consumer<ManifestEdit> visitor)
       throws IOException {
     Path path = manifestFile(found.manifest());
-    // Writing a manifest anew loses nothing, so an I/O error is given no time to pass.
-    try (Table file = new Table(path, found.manifest(), new ClockCache(1), ReadErrors.of(true))) {
+
+    try (Table file = new Table(path, found.manifest(), new ClockCache(1), reads)) {
       ByteBuffer head = ByteBuffer.allocate(Integer.BYTES).order(Table.ORDER);
       for (long at = 0; at < found.manifestBytes(); ) {
         file.read(at, head.array(), Integer.BYTES);

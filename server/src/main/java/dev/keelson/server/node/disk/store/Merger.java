@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
@@ -169,7 +170,7 @@ final class Merger {
   /**
    * Takes a step. Returns false if no work is due.
    *
-   * @throws DamagedBlockException if a merge must wait until a repair has hidden that block
+   * @throws ReadFailedException if the step must wait for an error to pass, or for a repair
    */
   boolean step(Space.Gauge gauge) throws IOException, InterruptedException {
     long seen = version.get();
@@ -181,14 +182,16 @@ final class Merger {
     reclaiming |= checkpointsToClear.get() > 0;
     // What is cleared from a full disk is given back, and not kept to be overwritten.
     tables.trimSpares(reclaiming ? 0 : Math.clamp(space.roomBytes() / 8, 0, MAX_SPARE_BYTES));
-    boolean worked = false;
+    boolean mayBeCleared = true;
     try {
       rollOverIfDue(space);
       boolean owesTallies = tallyChanges(seen);
-      worked = archive(seen) || merge(gauge.measure(), owesTallies);
+      boolean worked = archive(seen) || merge(gauge.measure(), owesTallies);
+      mayBeCleared = !worked;
       return worked;
-    } catch (DamagedBlockException e) {
-      lag = 0; // The checkpoint with the repair must not wait for this merge.
+    } catch (ReadFailedException e) {
+      lag = 0; // Checkpoints must not wait for this merge, least of all one with its repair.
+      mayBeCleared = e instanceof DamagedBlockException;
       throw e;
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -200,7 +203,7 @@ final class Merger {
       awaitedBytes = space.isShort() ? ANY_MORE : 0;
       return false; // Something else took the room. The next plan allows for that.
     } finally {
-      clearedVersion = space.isShort() && !worked ? seen : -1;
+      clearedVersion = space.isShort() && mayBeCleared ? seen : -1;
     }
   }
 
@@ -247,7 +250,15 @@ final class Merger {
         extent = queue.getFirst();
         runs = tiers.beginTally(extent);
       }
-      Waste.Tally tally = waste.tally(runs, measures);
+      Waste.Tally tally;
+      try {
+        tally = waste.tally(runs, measures);
+      } catch (ReadFailedException e) {
+        synchronized (catalog) {
+          tiers.abandonTally(extent);
+        }
+        throw e;
+      }
       synchronized (catalog) {
         tiers.endTally(extent, tally);
       }

@@ -5,7 +5,9 @@ import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HostCounter;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
@@ -83,12 +85,12 @@ public final class ObjectStore implements Closeable {
   private long storedBytes;
   private long mergedBefore;
 
-  private ObjectStore(Path folder, StoreLimits limits, boolean stopped) {
+  private ObjectStore(DiskReads reads, Path folder, StoreLimits limits, boolean stopped) {
     this.stopped = stopped;
     this.folder = folder;
     indexes = IndexCaches.within(limits);
-    tables = new Tables(folder, limits.openTables(), stopped);
-    log = new ManifestLog(folder);
+    tables = new Tables(folder, limits.openTables(), reads);
+    log = new ManifestLog(folder, reads);
     snapshots = new Snapshots(this, manifest);
     damagedPages = new DamagedPages(manifest, snapshots);
     catalog = new Catalog(manifest, log, snapshots, tables, indexes, stopped);
@@ -101,13 +103,14 @@ public final class ObjectStore implements Closeable {
     ManifestLog.create(folder);
   }
 
-  public static ObjectStore open(Path folder, StoreLimits limits) throws IOException {
-    return recover(new ObjectStore(folder, limits, false));
+  public static ObjectStore open(DiskReads reads, Path folder, StoreLimits limits)
+      throws IOException {
+    return recover(new ObjectStore(reads, folder, limits, false));
   }
 
   /** Changes nothing, and leaves it to reads to find that a table is damaged or missing. */
   public static ObjectStore openStopped(Path folder, StoreLimits limits) throws IOException {
-    return recover(new ObjectStore(folder, limits, true));
+    return recover(new ObjectStore(DiskReads.ofStoppedNode(), folder, limits, true));
   }
 
   private static ObjectStore recover(ObjectStore store) throws IOException {
@@ -118,6 +121,11 @@ public final class ObjectStore implements Closeable {
       store.close();
       throw e;
     }
+  }
+
+  /** What its files are read with. */
+  public DiskReads reads() {
+    return tables.reads;
   }
 
   public boolean isStopped() {
@@ -229,7 +237,7 @@ public final class ObjectStore implements Closeable {
   /**
    * Does a step of merging. Returns false if no work is due.
    *
-   * @throws DamagedBlockException if the merge must wait until a repair has hidden that block
+   * @throws ReadFailedException if the merge must wait for an error to pass, or for a repair
    */
   public boolean merge(Space.Gauge gauge) throws IOException, InterruptedException {
     try {
@@ -240,6 +248,15 @@ public final class ObjectStore implements Closeable {
     }
   }
 
+  /** Like {@link #merge}, but it also returns false if the step must wait. */
+  public boolean tryToMerge(Space.Gauge gauge) throws IOException, InterruptedException {
+    try {
+      return merge(gauge);
+    } catch (ReadFailedException reported) {
+      return false;
+    }
+  }
+
   void onDamaged(DamagedBlockException damage) {
     if (stopped) {
       return;
@@ -247,20 +264,21 @@ public final class ObjectStore implements Closeable {
     damagedPages.add(damage.page());
     if (lastDamagedPage.getAndSet(damage.page()) != damage.page()) {
       damagedBlocks.incrementAndGet();
-      LOG.warn("Page {} is damaged in {}, and will be fetched from a peer", damage.page(), folder);
+      LOG.warn(
+          "Page {} is damaged, and will be fetched from a peer. {}",
+          damage.page(),
+          damage.getCause() instanceof UnusableFolderException file ? file.damage() : "");
     }
   }
 
   /** Has a damaged manifest written anew from memory. */
-  void scrubManifest() {
+  void scrubManifest() throws IOException {
     try {
-      if (!log.scrub()) {
-        damagedBlocks.incrementAndGet();
-        LOG.warn("The manifest in {} is damaged, and will be written anew", folder);
-        wakeMerging();
-      }
-    } catch (IOException mayPass) {
-      LOG.debug("The manifest is left to the next scrub", mayPass);
+      log.scrub();
+    } catch (UnusableFolderException e) {
+      damagedBlocks.incrementAndGet();
+      LOG.warn("The manifest will be written anew. {}", e.damage());
+      wakeMerging();
     }
   }
 

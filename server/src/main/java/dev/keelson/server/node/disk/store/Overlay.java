@@ -3,7 +3,8 @@ package dev.keelson.server.node.disk.store;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
-import java.io.IOException;
+import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -214,7 +215,7 @@ final class Overlay {
         }
         int start = (int) (index.offset(block) - bufferOffset);
         table.verify(index.offset(block), buffer.array(), start, index.length(block));
-      } catch (IOException unconfirmed) {
+      } catch (UnusableFolderException | ReadFailedException unconfirmed) {
         // Only a read of this block alone shows whose fault it was, and whether it lasts.
         byte[] alone = table.readBlock(page, index.offset(block), index.length(block));
         buffer = ByteBuffer.wrap(alone).order(Table.ORDER);
@@ -224,7 +225,7 @@ final class Overlay {
       verifiedBlock = block;
     }
 
-    private void readAhead() throws IOException {
+    private void readAhead() throws UnusableFolderException {
       bufferOffset = index.offset(block);
       unreadBlock = block + 1;
       while (pageAt(unreadBlock) <= lastPage

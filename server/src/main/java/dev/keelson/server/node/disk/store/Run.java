@@ -2,8 +2,8 @@ package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Kind;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Objects;
@@ -149,7 +149,7 @@ final class Run {
         && partReads++ < READS_PER_PART * (place.blocks() / IndexSummary.PART_BLOCKS)) {
       try {
         return Table.confirmingDamage(() -> known.read(table, place, page));
-      } catch (IOException e) {
+      } catch (UnusableFolderException e) {
         throw new UncheckedIOException(e);
       }
     }
@@ -213,7 +213,7 @@ final class Run {
         summary.put(made, made.heapBytes());
       }
       return section;
-    } catch (IOException e) {
+    } catch (UnusableFolderException e) {
       throw new UncheckedIOException(e);
     }
   }

@@ -1,8 +1,8 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Kind;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ final class RunIndex {
     entries = new long[blocks * ENTRY_LONGS + 1];
   }
 
-  static RunIndex read(Table table, Place place) throws IOException {
+  static RunIndex read(Table table, Place place) throws UnusableFolderException {
     return decode(table.readSection(place.indexOffset(), place.indexBytes()), place);
   }
 

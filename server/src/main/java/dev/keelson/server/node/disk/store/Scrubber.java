@@ -6,6 +6,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.limits.ScrubLimits;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -68,7 +69,7 @@ public final class Scrubber {
    * not check the same part each time.
    */
   void pass() throws InterruptedException {
-    store.scrubManifest();
+    checkManifest();
     List<Run> runs = new ArrayList<>(store.runs().toList());
     Collections.rotate(runs, ThreadLocalRandom.current().nextInt());
     while (!runs.isEmpty()) {
@@ -79,6 +80,15 @@ public final class Scrubber {
         check(run);
       }
     }
+  }
+
+  private void checkManifest() throws InterruptedException {
+    var _ =
+        read(
+            () -> {
+              store.scrubManifest();
+              return true;
+            });
   }
 
   /** Reads the index from the disk, even if it is cached. */
@@ -98,7 +108,7 @@ public final class Scrubber {
   }
 
   /** Reports damage, and waits for any other error to pass. Empty if the read does not succeed. */
-  private <T> Optional<T> read(Table.CheckedRead<T> read) throws InterruptedException {
+  private <T> Optional<T> read(DiskReads.Read<T> read) throws InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
         return Optional.of(read.run());
@@ -108,8 +118,7 @@ public final class Scrubber {
         LOG.error("An index of the store cannot be read: {}", e.getMessage());
         store.onDamagedIndex();
       } catch (IOException | ReadFailedException e) {
-        boolean isMergedAway =
-            e instanceof ClosedChannelException || e.getCause() instanceof ClosedChannelException;
+        boolean isMergedAway = e.getCause() instanceof ClosedChannelException;
         if (Thread.interrupted()) {
           throw new InterruptedException();
         } else if (tries == ScrubLimits.MAX_TRIES) {
@@ -127,7 +136,7 @@ public final class Scrubber {
     for (sliceBytes += bytes; sliceBytes >= SLICE_BYTES; sliceBytes -= SLICE_BYTES) {
       pause.take(ScrubLimits.pauseMicros(SLICE_BYTES));
       if (++slices % SLICES_PER_MANIFEST == 0) {
-        store.scrubManifest();
+        checkManifest();
       }
     }
   }

@@ -9,7 +9,6 @@ import dev.keelson.server.host.ScanProgress;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.CheckpointRecord.ShardSequence;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Collection;
@@ -140,15 +139,10 @@ public final class StoreSnapshot implements StoredObjects {
       return;
     } else if (failure instanceof DamagedBlockException damage) {
       store.onDamaged(damage);
-      throw damage;
+    } else if (failure.getCause() instanceof UnusableFolderException index && store.isStopped()) {
+      throw new DamagedBlockException(DamagedBlockException.MANY_PAGES, index);
     }
-    throw switch (failure.getCause()) {
-      case UnusableFolderException index when store.isStopped() ->
-          new DamagedBlockException(DamagedBlockException.MANY_PAGES, index);
-      case UnusableFolderException _ -> failure;
-      case IOException mayPass -> new ReadFailedException(mayPass);
-      case null, default -> failure;
-    };
+    throw failure;
   }
 
   private void tryScan(

@@ -3,13 +3,13 @@ package dev.keelson.server.node.disk.store;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -27,21 +27,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only so many tables are open at once. A read opens its table again if it has to.
  *
- * <p>A read throws {@link UnusableFolderException} for bytes that are wrong or lost. Any other
- * failure may pass.
+ * <p>A read fails as {@link DiskReads} says. Once the table is closed, it throws a {@link
+ * ReadFailedException} whose cause is a {@link ClosedChannelException}.
  */
 public final class Table implements Closeable {
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  /** The JDK keeps, for each thread, a native buffer as large as its largest read. */
-  static final int READ_BYTES = 256 << 10;
+  static final int READ_BYTES = DiskReads.READ_BYTES;
 
   private final long number;
   private final Path path;
   private final long bytes;
   private final ClockCache.Slot<OpenTable> handle;
-  private final ReadErrors errors;
+  private final DiskReads reads;
 
   /** Where the blocks begin that are known to be damaged. */
   private final Set<Long> damagedBlocks = ConcurrentHashMap.newKeySet();
@@ -50,12 +49,11 @@ public final class Table implements Closeable {
 
   /** A read that checks its bytes. */
   interface CheckedRead<T> {
-    T run() throws IOException;
+    T run() throws UnusableFolderException;
   }
 
-  public Table(Path path, long number, ClockCache openTables, ReadErrors errors)
-      throws IOException {
-    this.errors = errors;
+  public Table(Path path, long number, ClockCache openTables, DiskReads reads) throws IOException {
+    this.reads = reads;
     this.number = number;
     this.path = path;
     bytes = Files.notExists(path) ? 0 : Files.size(path);
@@ -76,7 +74,7 @@ public final class Table implements Closeable {
   }
 
   /** Fills the start of an array. */
-  public void read(long offset, byte[] into, int length) throws IOException {
+  public void read(long offset, byte[] into, int length) throws UnusableFolderException {
     for (int done = 0; done < length; ) {
       ByteBuffer part = ByteBuffer.wrap(into, done, Math.min(READ_BYTES, length - done));
       int read = read(part, offset + done);
@@ -88,7 +86,7 @@ public final class Table implements Closeable {
   }
 
   /** Reads and checks a section. The length includes its checksum. */
-  byte[] readSection(long offset, int length) throws IOException {
+  byte[] readSection(long offset, int length) throws UnusableFolderException {
     byte[] section = new byte[length];
     return confirmingDamage(
         () -> {
@@ -105,8 +103,6 @@ public final class Table implements Closeable {
     } catch (UnusableFolderException damage) {
       damagedBlocks.add(offset);
       throw new DamagedBlockException(page, damage);
-    } catch (IOException e) {
-      throw new ReadFailedException(e);
     }
   }
 
@@ -115,7 +111,7 @@ public final class Table implements Closeable {
   }
 
   /** Bytes may also go wrong on their way from the disk, so only a second failure is damage. */
-  static <T> T confirmingDamage(CheckedRead<T> read) throws IOException {
+  static <T> T confirmingDamage(CheckedRead<T> read) throws UnusableFolderException {
     try {
       return read.run();
     } catch (UnusableFolderException unconfirmed) {
@@ -125,14 +121,15 @@ public final class Table implements Closeable {
 
   /** Checks that the file reaches this far. */
   void verifyLength(long least) throws IOException {
-    checkExists();
-    if (bytes < least) {
+    if (Files.notExists(path)) {
+      throw UnusableFolderException.damaged(path, "it is missing");
+    } else if (bytes < least) {
       throw UnusableFolderException.damaged(path, "it is cut short");
     }
   }
 
   /** Checks a section that was read from this offset. The length includes its checksum. */
-  void verify(long offset, byte[] bytes, int start, int length) throws IOException {
+  void verify(long offset, byte[] bytes, int start, int length) throws UnusableFolderException {
     CRC32C crc = new CRC32C();
     crc.update(bytes, start, length - CHECKSUM_BYTES);
     int stored = ByteBuffer.wrap(bytes).order(ORDER).getInt(start + length - CHECKSUM_BYTES);
@@ -141,7 +138,7 @@ public final class Table implements Closeable {
     }
   }
 
-  IOException wrongChecksum(long offset) {
+  UnusableFolderException wrongChecksum(long offset) {
     return UnusableFolderException.damaged(path, "the checksum is wrong at byte " + offset);
   }
 
@@ -161,24 +158,20 @@ public final class Table implements Closeable {
     return handle.get() instanceof OpenTable open && open.tryRetain() ? open : null;
   }
 
-  private int read(ByteBuffer into, long offset) throws IOException {
+  private int read(ByteBuffer into, long offset) throws UnusableFolderException {
     for (int position = into.position(); ; into.position(position)) {
       OpenTable open = retainIfOpen() instanceof OpenTable kept ? kept : open();
       try {
-        int read = open.file().read(into, offset);
+        int read = reads.read(path, open.file(), into, offset);
         checkNotClosed(); // Or else the bytes may be those of the file's next use.
-        errors.onSuccess(offset, read);
         return read;
       } catch (ClosedChannelException e) {
-        if (closed || Thread.currentThread().isInterrupted()) {
-          throw e;
+        if (Thread.currentThread().isInterrupted()) {
+          throw new ReadFailedException(e);
         }
-      } catch (IOException e) {
+      } catch (ReadFailedException | UnusableFolderException e) {
         handle.clear(); // A stale descriptor would go on failing after the device is back.
-        throw errors.onFailure(offset)
-            ? UnusableFolderException.damaged(
-                path, "byte %d cannot be read (%s)".formatted(offset, e.getMessage()))
-            : e;
+        throw e;
       } finally {
         open.release();
       }
@@ -186,27 +179,20 @@ public final class Table implements Closeable {
   }
 
   /** The caller must release it. */
-  private synchronized OpenTable open() throws IOException {
+  private synchronized OpenTable open() throws UnusableFolderException {
     checkNotClosed();
     if (retainIfOpen() instanceof OpenTable kept) {
       return kept;
     }
-    checkExists();
-    OpenTable open = new OpenTable(FileChannel.open(path), bytes);
+    OpenTable open = new OpenTable(reads.open(path), bytes);
     var _ = open.tryRetain();
     handle.put(open, 1);
     return open;
   }
 
-  private void checkNotClosed() throws ClosedChannelException {
+  private void checkNotClosed() {
     if (closed) {
-      throw new ClosedChannelException();
-    }
-  }
-
-  private void checkExists() throws IOException {
-    if (Files.notExists(path)) {
-      throw UnusableFolderException.damaged(path, "it is missing");
+      throw new ReadFailedException(new ClosedChannelException());
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk.store;
 import static java.util.Comparator.comparingLong;
 
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import java.io.Closeable;
@@ -32,7 +33,7 @@ public final class Tables implements Closeable {
   private record Spare(Path path, long bytes) {}
 
   private final Path folder;
-  private final boolean stopped;
+  final DiskReads reads;
   private final Map<Long, Table> known = new ConcurrentHashMap<>();
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
 
@@ -50,8 +51,8 @@ public final class Tables implements Closeable {
   /** What the known tables and the spares take. */
   private final AtomicLong bytes = new AtomicLong();
 
-  Tables(Path folder, int mostOpen, boolean stopped) {
-    this.stopped = stopped;
+  Tables(Path folder, int mostOpen, DiskReads reads) {
+    this.reads = reads;
     this.folder = folder;
     handles = new ClockCache(mostOpen);
   }
@@ -89,7 +90,7 @@ public final class Tables implements Closeable {
   Table get(long number) throws IOException {
     Table table = known.get(number);
     if (table == null) {
-      table = new Table(pathOf(number), number, handles, ReadErrors.of(stopped));
+      table = new Table(pathOf(number), number, handles, reads);
       known.put(number, table);
       bySize.add(table);
       bytes.addAndGet(table.bytes());

@@ -208,6 +208,14 @@ final class Tiers {
     return extent.tiers.stream().map(tier -> List.copyOf(tier.runs)).toList();
   }
 
+  /** Has a tally that could not be finished made again. */
+  void abandonTally(Extent extent) {
+    if (!extent.tiers.isEmpty()) {
+      stale.add(extent);
+      veryStale.add(extent);
+    }
+  }
+
   /**
    * Takes over a tally, unless the extent has been dropped meanwhile. Runs may have come on top.
    */

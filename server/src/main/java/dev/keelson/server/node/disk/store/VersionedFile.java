@@ -1,10 +1,10 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Codec;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -23,11 +23,9 @@ final class VersionedFile {
   }
 
   /** Reads a file that must be there, be whole, and have one of these versions. */
-  static VersionedFile read(Path file, byte oldestVersion, byte newestVersion) throws IOException {
-    if (!Files.exists(file)) {
-      throw UnusableFolderException.damaged(file, "it is missing");
-    }
-    byte[] bytes = Files.readAllBytes(file);
+  static VersionedFile read(DiskReads reads, Path file, byte oldestVersion, byte newestVersion)
+      throws IOException {
+    byte[] bytes = reads.readAll(file);
     int end = bytes.length - Integer.BYTES;
     if (end < 1
         || bytes[0] < oldestVersion

@@ -1,8 +1,9 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Kind;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,7 +136,7 @@ final class Waste {
     int tailOffset = index.length(block) - Table.CHECKSUM_BYTES - tail.length;
     try {
       run.table().read(index.offset(block) + tailOffset, tail, tail.length);
-    } catch (IOException e) {
+    } catch (UnusableFolderException | ReadFailedException e) {
       return false;
     }
     ByteBuffer ends = ByteBuffer.wrap(tail).order(Table.ORDER);

@@ -3,12 +3,13 @@ package dev.keelson.server.node.disk.wal;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -45,9 +46,13 @@ final class LogMark implements Closeable {
   }
 
   /** A log without a sound mark, such as an older release's, is taken as it is. */
-  static LogPosition read(Path folder) throws IOException {
-    Path file = fileIn(folder);
-    ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+  static LogPosition read(DiskReads reads, Path folder) throws IOException {
+    ByteBuffer bytes;
+    try {
+      bytes = ByteBuffer.wrap(reads.readAll(fileIn(folder)));
+    } catch (UnusableFolderException missingOrLost) {
+      return LogPosition.START;
+    }
     if (bytes.limit() < BYTES
         || bytes.getInt(POSITION_BYTES) != Segment.crc(bytes.slice(0, POSITION_BYTES))) {
       return LogPosition.START;

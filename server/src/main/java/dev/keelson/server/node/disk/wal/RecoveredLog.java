@@ -1,5 +1,7 @@
 package dev.keelson.server.node.disk.wal;
 
+import dev.keelson.server.node.disk.io.DirectIo;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.wire.WalRecord;
@@ -25,18 +27,20 @@ import java.util.function.Consumer;
  */
 public final class RecoveredLog implements Iterable<WalRecord> {
   private final List<Segment> segments = new ArrayList<>();
+  private final DiskReads reads;
   private final LogPosition cut;
   private LogPosition end;
 
   /** Checks all of the log, and makes it durable in case only the process had crashed. */
-  public RecoveredLog(Path folder, LogPosition cut) throws IOException {
-    this(cut);
+  public RecoveredLog(DiskReads reads, Path folder, LogPosition cut) throws IOException {
+    this(reads, cut);
     checkAll(folder);
     DurableFiles.sync(unfilled().getFirst().file());
     DurableFiles.sync(folder);
   }
 
-  private RecoveredLog(LogPosition cut) {
+  private RecoveredLog(DiskReads reads, LogPosition cut) {
+    this.reads = reads;
     this.cut = cut;
     this.end = cut;
   }
@@ -44,7 +48,7 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   /** The batches before the first damage, only for reading. */
   public static RecoveredLog upToDamage(
       Path folder, LogPosition cut, Consumer<IOException> onDamage) {
-    RecoveredLog log = new RecoveredLog(cut);
+    RecoveredLog log = new RecoveredLog(DiskReads.ofStoppedNode(), cut);
     try {
       log.checkAll(folder);
     } catch (IOException e) {
@@ -57,7 +61,7 @@ public final class RecoveredLog implements Iterable<WalRecord> {
     if (!Files.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
-    LogPosition mark = LogMark.read(folder);
+    LogPosition mark = LogMark.read(reads, folder);
     long last = Segment.numbersIn(folder).stream().reduce(cut.segment(), Math::max);
     for (long number = cut.segment(); number <= last; number++) {
       check(Segment.fileOf(folder, number), number);
@@ -75,6 +79,12 @@ public final class RecoveredLog implements Iterable<WalRecord> {
 
   LogPosition end() {
     return end;
+  }
+
+  /** What lies before the log's end in its last block, which the next batch writes again. */
+  byte[] tail() throws IOException {
+    int length = end.offset() % DirectIo.BLOCK_BYTES;
+    return reads.readAtMost(unfilled().getFirst().file(), end.offset() - length, length);
   }
 
   /** The segment in which the log ends, and those made ready after it. */
@@ -109,10 +119,7 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   }
 
   private void check(Path file, long number) throws IOException {
-    if (!Files.exists(file)) {
-      throw UnusableFolderException.damaged(file, "it is missing");
-    }
-    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
+    ByteBuffer contents = ByteBuffer.wrap(reads.readAll(file));
     Segment segment = Segment.parse(file, number, contents);
     segments.add(segment);
     LogPosition at =
@@ -135,7 +142,7 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   private LogPosition decode(Segment segment, LogPosition from, Collection<WalRecord> records) {
     ByteBuffer contents;
     try {
-      contents = ByteBuffer.wrap(Files.readAllBytes(segment.file()));
+      contents = ByteBuffer.wrap(reads.readAll(segment.file()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -28,13 +28,13 @@ final class SegmentWriter implements Closeable {
   private FileChannel channel;
   private LogPosition end;
 
-  SegmentWriter(Segment segment, LogPosition end) throws IOException {
+  /** Goes on from an end, whose block holds these bytes before it. */
+  SegmentWriter(Segment segment, LogPosition end, byte[] tail) throws IOException {
     this.segment = segment;
     this.end = end;
     channel = DirectIo.open(segment.file());
     bufferOffset = end.offset() & -BLOCK_BYTES;
-    channel.read(buffer.limit(BLOCK_BYTES), bufferOffset);
-    buffer.clear().position(end.offset() % BLOCK_BYTES);
+    buffer.put(tail);
   }
 
   LogPosition end() {

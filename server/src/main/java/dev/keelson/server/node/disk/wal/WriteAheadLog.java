@@ -79,8 +79,9 @@ public final class WriteAheadLog implements Closeable {
     this.onDurable = onDurable;
     segmentBytes = layout.segmentBytes();
     supply = new SegmentSupply(folder, log, segmentBytes, layout.maxSpares());
+    byte[] tail = log.tail();
     mark = new LogMark(folder, log.end());
-    writer = new SegmentWriter(log.unfilled().getFirst(), log.end());
+    writer = new SegmentWriter(log.unfilled().getFirst(), log.end(), tail);
     writing = new Worker("keelson-log", this::writeBatches, halt);
     supplying = new Worker("keelson-log-supply", supply::run, halt);
     writing.start();
@@ -94,7 +95,7 @@ public final class WriteAheadLog implements Closeable {
     Output batch = new Output();
     records.forEach(
         record -> WalRecord.CODEC.writeFrame(record, FormatVersion.OLDEST_WRITTEN, batch));
-    try (SegmentWriter writer = new SegmentWriter(first, LogPosition.START)) {
+    try (SegmentWriter writer = new SegmentWriter(first, LogPosition.START, new byte[0])) {
       writer.write(batch.array(), batch.size());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

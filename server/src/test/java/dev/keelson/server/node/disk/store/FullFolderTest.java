@@ -6,6 +6,7 @@ import static dev.keelson.server.node.disk.store.ShortOfRoom.Change.SYNC_FOLDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
@@ -27,7 +28,7 @@ class FullFolderTest {
   @BeforeEach
   void open() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(disk.wrap(folder), StoreLimits.ofThisProcess());
+    store = ObjectStore.open(new DiskReads(), disk.wrap(folder), StoreLimits.ofThisProcess());
   }
 
   @AfterEach
@@ -68,7 +69,7 @@ class FullFolderTest {
     }
 
     disk.refuses = changes -> changes.getLast() == DELETE;
-    store = ObjectStore.open(disk.wrap(folder), StoreLimits.ofThisProcess());
+    store = ObjectStore.open(new DiskReads(), disk.wrap(folder), StoreLimits.ofThisProcess());
     checkpoint(List.of(), table -> table.visit(64, 1, new byte[9], 0, 9));
 
     disk.refuses = _ -> false;

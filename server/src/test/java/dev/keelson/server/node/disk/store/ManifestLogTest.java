@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.wal.LogPosition;
@@ -152,8 +153,8 @@ class ManifestLogTest {
   }
 
   private List<ManifestEntry> recover() throws IOException {
-    log = new ManifestLog(folder);
-    return log.recover(new Tables(folder, 1, false));
+    log = new ManifestLog(folder, new DiskReads());
+    return log.recover(new Tables(folder, 1, new DiskReads()));
   }
 
   private List<String> names() throws IOException {

@@ -14,6 +14,7 @@ import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
@@ -72,7 +73,7 @@ class ObjectStoreTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, LIMITS);
+    store = ObjectStore.open(new DiskReads(), folder, LIMITS);
   }
 
   @AfterEach
@@ -233,7 +234,7 @@ class ObjectStoreTest {
   void askingWhatIsAtHandIsSafeWhileTheTableCloses() throws Exception {
     Path file = Files.write(folder.resolve("closing"), new byte[1 << 18]);
     for (int round = 0; round < 300; round++) {
-      Table table = new Table(file, 1, new ClockCache(1), ReadErrors.of(false));
+      Table table = new Table(file, 1, new ClockCache(1), new DiskReads());
       table.read(0, new byte[1], 1);
       CountDownLatch asking = new CountDownLatch(1);
       CompletableFuture<Void> asker =
@@ -561,7 +562,7 @@ class ObjectStoreTest {
   @Test
   void aQuickReadOfAnySlotsShowsWhatAScanDoes() throws Exception {
     store.close();
-    store = ObjectStore.open(folder, new StoreLimits(1 << 20, 1000, 32));
+    store = ObjectStore.open(new DiskReads(), folder, new StoreLimits(1 << 20, 1000, 32));
     for (int round = 1; round <= 4; round++) {
       Map<Long, Row> rows = new TreeMap<>();
       for (int i = 0; i < 3000 / round; i++) {
@@ -593,7 +594,7 @@ class ObjectStoreTest {
   @Test
   void aQuickReadGivesUpOnDamageEvenAfterItHasCheckedTheBlock() throws Exception {
     store.close();
-    store = ObjectStore.open(folder, new StoreLimits(1 << 20, 1000, 32));
+    store = ObjectStore.open(new DiskReads(), folder, new StoreLimits(1 << 20, 1000, 32));
     Map<Long, Row> rows = new TreeMap<>();
     LongStream.range(64, 128).forEach(id -> rows.put(id, new Row(1, text(400))));
     store.store(checkpoint("", List.of(), rows), CUT);
@@ -1076,7 +1077,7 @@ class ObjectStoreTest {
 
   private void reopen() throws IOException {
     store.close();
-    store = ObjectStore.open(folder, LIMITS);
+    store = ObjectStore.open(new DiskReads(), folder, LIMITS);
   }
 
   private static void flip(Path file, int at) throws IOException {

@@ -8,6 +8,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -40,7 +41,7 @@ class PageReadTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, LIMITS);
+    store = ObjectStore.open(new DiskReads(), folder, LIMITS);
   }
 
   @AfterEach

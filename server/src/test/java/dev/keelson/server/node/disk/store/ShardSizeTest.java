@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
@@ -30,7 +31,7 @@ class ShardSizeTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, new StoreLimits(8 << 10, 1000, 4));
+    store = ObjectStore.open(new DiskReads(), folder, new StoreLimits(8 << 10, 1000, 4));
   }
 
   @AfterEach

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ class StoreCostTest {
   private ThreadWork workBeside(int extents, int snapshots) throws Exception {
     Path own = Files.createDirectory(folder.resolve("of-" + extents));
     ObjectStore.create(own);
-    try (ObjectStore store = ObjectStore.open(own, LIMITS)) {
+    try (ObjectStore store = ObjectStore.open(new DiskReads(), own, LIMITS)) {
       for (int kept = 0; kept < snapshots; kept++) {
         write(store, extents);
         write(store, extents);

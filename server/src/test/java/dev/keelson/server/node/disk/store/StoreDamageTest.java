@@ -7,12 +7,12 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,18 +119,6 @@ class StoreDamageTest {
         .allMatch(counter -> counter.value() == 0);
   }
 
-  @Test
-  void bytesThatKeepGivingAnErrorCountAsLost() {
-    long[] now = {0};
-    ReadErrors errors = new ReadErrors(Duration.ofNanos(60), () -> now[0]);
-    assertThat(errors.onFailure(100)).isFalse();
-    assertThat(errors.onFailure(900)).isFalse();
-    errors.onSuccess(800, 200);
-    now[0] = 60;
-    assertThat(errors.onFailure(100)).isTrue();
-    assertThat(errors.onFailure(900)).as("it was read in between").isFalse();
-  }
-
   private void mergeAll() throws Exception {
     for (boolean worked = true; worked; ) {
       worked = store.merge(() -> new Space(0, 1L << 30, -1));
@@ -138,7 +126,7 @@ class StoreDamageTest {
   }
 
   private void open() throws IOException {
-    store = ObjectStore.open(folder, new StoreLimits(1 << 20, 1000, 1));
+    store = ObjectStore.open(new DiskReads(), folder, new StoreLimits(1 << 20, 1000, 1));
   }
 
   private StoreSnapshot write(long... ids) throws Exception {

@@ -8,6 +8,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
@@ -78,7 +79,7 @@ class StoreModelTest {
     random = new SplittableRandom(seed);
     limits = new StoreLimits(8 << 10 << random.nextInt(8), seed % 2 == 0 ? 50 : 100_000, 16);
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, limits);
+    store = ObjectStore.open(new DiskReads(), folder, limits);
     try {
       for (int step = 0; step < STEPS; step++) {
         takeStep();
@@ -238,7 +239,7 @@ class StoreModelTest {
             .filter(name -> name >= 0 && name <= durableName)
             .toList();
     store.close();
-    store = ObjectStore.open(folder, limits);
+    store = ObjectStore.open(new DiskReads(), folder, limits);
     held.clear();
     assertThat(store.keptSnapshots().keySet()).containsAll(durable);
     new TreeMap<>(store.keptSnapshots())

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
@@ -65,7 +66,7 @@ class StoreRacesTest {
   @BeforeEach
   void create() throws IOException {
     ObjectStore.create(folder);
-    store = ObjectStore.open(folder, LIMITS);
+    store = ObjectStore.open(new DiskReads(), folder, LIMITS);
   }
 
   @AfterEach
@@ -125,11 +126,11 @@ class StoreRacesTest {
   void anArchiveDoesNotBringBackAShardThatWasDroppedWhileItWasWritten() throws Exception {
     Path other = Files.createDirectory(folder.resolve("other"));
     Manifest manifest = new Manifest();
-    try (Tables tables = new Tables(other, LIMITS.openTables(), false)) {
+    try (Tables tables = new Tables(other, LIMITS.openTables(), new DiskReads())) {
       Catalog catalog =
           new Catalog(
               manifest,
-              new ManifestLog(other),
+              new ManifestLog(other, new DiskReads()),
               new Snapshots(store, manifest),
               tables,
               IndexCaches.within(LIMITS),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.WalRecord;
@@ -201,7 +202,8 @@ class WriteAheadLogTest {
 
   @Test
   void aMissingFolderIsDamage() {
-    assertThatThrownBy(() -> new RecoveredLog(folder.resolve("gone"), LogPosition.START))
+    assertThatThrownBy(
+            () -> new RecoveredLog(new DiskReads(), folder.resolve("gone"), LogPosition.START))
         .hasMessageContaining("gone is damaged: it is missing");
   }
 
@@ -212,13 +214,14 @@ class WriteAheadLogTest {
     try (RandomAccessFile file = new RandomAccessFile(Segment.fileOf(folder, 1).toFile(), "rw")) {
       file.setLength(cut.offset() - 8L);
     }
-    assertThatThrownBy(() -> new RecoveredLog(folder, cut)).hasMessageContaining("cut short");
+    assertThatThrownBy(() -> new RecoveredLog(new DiskReads(), folder, cut))
+        .hasMessageContaining("cut short");
   }
 
   @Test
   void replayLeavesOutWhatIsWrittenAfterRecovery() throws Exception {
     write(10);
-    RecoveredLog recovered = new RecoveredLog(folder, LogPosition.START);
+    RecoveredLog recovered = new RecoveredLog(new DiskReads(), folder, LogPosition.START);
     write(20);
     assertThat(recovered).hasSize(1);
   }
@@ -230,7 +233,10 @@ class WriteAheadLogTest {
     log.close();
     assertThat(
             syncedBy(
-                () -> assertThat(new RecoveredLog(folder, LogPosition.START)).hasSize(1), scratch))
+                () ->
+                    assertThat(new RecoveredLog(new DiskReads(), folder, LogPosition.START))
+                        .hasSize(1),
+                scratch))
         .contains(Segment.fileOf(folder, 1).toString(), folder.toString());
   }
 
@@ -305,7 +311,7 @@ class WriteAheadLogTest {
     if (log != null) {
       log.close();
     }
-    RecoveredLog recovered = new RecoveredLog(folder, cut);
+    RecoveredLog recovered = new RecoveredLog(new DiskReads(), folder, cut);
     log = new WriteAheadLog(folder, recovered, LAYOUT, durable::add, failures::add);
     List<String> records = new ArrayList<>();
     recovered.forEach(record -> records.add(digest(record)));
@@ -313,7 +319,7 @@ class WriteAheadLogTest {
   }
 
   private void assertRefused(String problem) {
-    assertThatThrownBy(() -> new RecoveredLog(folder, LogPosition.START))
+    assertThatThrownBy(() -> new RecoveredLog(new DiskReads(), folder, LogPosition.START))
         .isInstanceOf(UnusableFolderException.class)
         .hasMessageContainingAll(problem, "keep it");
   }
