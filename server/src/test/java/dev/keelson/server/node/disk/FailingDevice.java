@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Notes the reads of the thread that made it, and fails some. Only that thread moves its clock. */
 public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
@@ -23,7 +24,7 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
   private BadSectors bad;
   private long badUntilMicros;
   private int sparedReads;
-  private volatile long now;
+  private final AtomicLong now = new AtomicLong();
 
   /** The first byte of each read since the last call. */
   public List<BadSectors> takeReads() {
@@ -40,12 +41,12 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
   public void spoilAfter(int reads, BadSectors sectors, long micros) {
     sparedReads = reads;
     bad = sectors;
-    badUntilMicros = now + micros;
+    badUntilMicros = now.get() + micros;
   }
 
   /** Lets time pass as on a node, whose failed reads are rechecked. */
   public void pass(long micros) {
-    now += micros;
+    now.addAndGet(micros);
     reads.recheck();
   }
 
@@ -54,7 +55,7 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
     if (Thread.currentThread().equals(owner)) {
       seen.add(new BadSectors(file, offset, offset + 1));
       try {
-        if (now < badUntilMicros) {
+        if (now.get() < badUntilMicros) {
           bad.beforeRead(file, offset, length);
         }
       } catch (IOException e) {
@@ -67,13 +68,13 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
 
   @Override
   public long nowMicros() {
-    return now;
+    return now.get();
   }
 
   @Override
   public void sleep(long micros) throws InterruptedException {
     if (Thread.currentThread().equals(owner)) {
-      now += micros;
+      now.addAndGet(micros);
     } else {
       SYSTEM.sleep(micros);
     }
