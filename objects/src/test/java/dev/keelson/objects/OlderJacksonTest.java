@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.cbor.PackageVersion;
 import java.io.File;
 import java.math.BigDecimal;
@@ -51,6 +52,13 @@ class OlderJacksonTest {
       assertThat(ObjectCodecTest.decode(Gauge.class, small).n()).isEqualTo(-1);
       assertThatThrownBy(() -> ObjectCodecTest.decode(Gauge.class, big))
           .hasMessageContaining("Jackson 2.20");
+      assertThat(fieldOf(gauge.formatted("f6")).isNull()).isTrue();
+      assertThat(Document.isEmptyNumber(fieldOf(gauge.formatted("f6")))).isFalse();
+      assertThat(Document.isEmptyNumber(fieldOf(gauge.formatted("f7")))).isTrue();
+    }
+
+    private static JsonNode fieldOf(String hex) {
+      return Document.decode(HexFormat.of().parseHex(hex)).fields().get("n");
     }
   }
 }

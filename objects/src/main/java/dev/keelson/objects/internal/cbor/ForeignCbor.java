@@ -88,8 +88,8 @@ public final class ForeignCbor {
       }
       ArrayKind bare =
           version == DocumentFormat.LISTS_AND_SETS_VERSION ? ArrayKind.LIST : ArrayKind.UNSTATED;
-      if (read(in, next(in), bare) instanceof TextNode type
-          && read(in, next(in), bare) instanceof ObjectNode fields) {
+      if (read(in, next(in), bare, bytes) instanceof TextNode type
+          && read(in, next(in), bare, bytes) instanceof ObjectNode fields) {
         return new Document(type.textValue(), fields);
       }
       throw new JsonParseException(in, "no type and fields");
@@ -185,6 +185,11 @@ public final class ForeignCbor {
     return new WrongTypeException("it is not a well-formed typed object", cause);
   }
 
+  /** The parser reads that as a null, and tells the two apart only from Jackson 2.20 on. */
+  private static boolean isUndefined(CBORParser in, byte[] bytes) {
+    return bytes[(int) in.currentLocation().getByteOffset() - 1] == (byte) Cbor.UNDEFINED;
+  }
+
   private static JsonToken next(CBORParser in) throws IOException {
     JsonToken token = in.nextToken();
     if (token == null) {
@@ -193,12 +198,13 @@ public final class ForeignCbor {
     return token;
   }
 
-  private static JsonNode read(CBORParser in, JsonToken token, ArrayKind bare) throws IOException {
+  private static JsonNode read(CBORParser in, JsonToken token, ArrayKind bare, byte[] bytes)
+      throws IOException {
     return switch (token) {
       case START_OBJECT -> {
         ObjectNode object = JsonNodeFactory.instance.objectNode();
         while (next(in) == JsonToken.FIELD_NAME) {
-          object.set(in.currentName(), read(in, next(in), bare));
+          object.set(in.currentName(), read(in, next(in), bare, bytes));
         }
         yield object;
       }
@@ -210,7 +216,7 @@ public final class ForeignCbor {
               default -> bare.newNode();
             };
         for (JsonToken item = next(in); item != JsonToken.END_ARRAY; item = next(in)) {
-          array.add(read(in, item, bare));
+          array.add(read(in, item, bare, bytes));
         }
         yield array;
       }
@@ -229,7 +235,7 @@ public final class ForeignCbor {
       case VALUE_STRING -> TextNode.valueOf(in.getText());
       case VALUE_EMBEDDED_OBJECT -> BinaryNode.valueOf(in.getBinaryValue());
       case VALUE_TRUE, VALUE_FALSE -> BooleanNode.valueOf(token == JsonToken.VALUE_TRUE);
-      case VALUE_NULL -> in.isUndefined() ? EmptyNumber.NODE : NullNode.getInstance();
+      case VALUE_NULL -> isUndefined(in, bytes) ? EmptyNumber.NODE : NullNode.getInstance();
       default -> throw new JsonParseException(in, "unexpected " + token);
     };
   }
