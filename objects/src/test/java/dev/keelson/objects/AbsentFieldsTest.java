@@ -277,7 +277,7 @@ class AbsentFieldsTest extends SharedObjects {
   void aRecordThatIsRebuiltWithoutUnknownFieldsIsNewEvenInItsOldPlace() {
     Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':2}],'named':{'a':{'x':1}}}");
     modify(plate, old -> new Plate(List.of(new Mark(2, 0)), Map.of("a", new Mark(3, 0))));
-    assertThat(json(plate)).isEqualTo("{'marks':[{'x':2.0,'z':0}],'named':{'a':{'x':3.0,'z':0}}}");
+    assertThat(json(plate)).isEqualTo("{'marks':[{'x':2,'z':0}],'named':{'a':{'x':3.0,'z':0}}}");
   }
 
   @Test

@@ -164,6 +164,37 @@ class SpellingTest extends SharedObjects {
   }
 
   @Test
+  void anUntouchedNumberKeepsItsNotationAndGivesItToNoOtherField() {
+    record Plate(double a, double b, float c, int d, long e, BigDecimal f, double changed) {}
+    String untouched = "{'a':100,'b':100.0,'c':7,'d':3.0,'e':0.0,'f':12,'changed':";
+    Ref<Plate> plate = imported(Plate.class, untouched + "1}");
+    modify(plate, p -> new Plate(p.a, p.b, p.c, p.d, p.e, p.f, 100));
+    assertThat(json(plate)).isEqualTo(untouched + "100.0}");
+    assertThat(fields(plate).get("f").isIntegralNumber()).isTrue();
+
+    Ref<Exact> decimal = store(new Exact(new BigDecimal("2.50")));
+    modify(decimal.as(Wide.class), old -> new Wide(old.n));
+    assertThat(read(decimal).n()).isEqualTo(new BigDecimal("2.50"));
+  }
+
+  @Test
+  void soItDoesInACollectionThatIsEdited() {
+    record Knots(List<Double> at) {}
+    Ref<Knots> knots = imported(Knots.class, "{'at':[100,100.0,5,6]}");
+    modify(knots, old -> new Knots(List.of(1.0, 100.0, 100.0, 6.0, 6.0)));
+    assertThat(json(knots)).isEqualTo("{'at':[1.0,100,100.0,6,6.0]}");
+  }
+
+  @Test
+  void anAbsentZeroStaysAbsentBesideOneInAnotherNotation() {
+    record Point(int n, @MayBeAbsent double z, UnknownFields rest) {}
+    record Route(List<Point> points) {}
+    Ref<Route> route = imported(Route.class, "{'points':[{'n':1},{'n':2,'z':0}]}");
+    modify(route, old -> new Route(List.of(new Point(3, 0, old.points.getFirst().rest))));
+    assertThat(json(route)).isEqualTo("{'points':[{'n':3}]}");
+  }
+
+  @Test
   void nestedRecordsDoNotEachKeepACopyOfTheirSpellings() {
     record Link(float x, String text, Optional<Link> next) {}
     String link = "{'x':0.1,'text':'" + "x".repeat(1000) + "','next':";

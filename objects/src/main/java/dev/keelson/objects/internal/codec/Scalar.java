@@ -68,10 +68,10 @@ public non-sealed class Scalar implements Binding {
     int start = in.at;
     JsonNode stored = in.node();
     Object value = read(stored);
-    if (value instanceof Number && !(value instanceof Float || value instanceof Double)) {
-      in.respelled += Spellings.isNegativeZero(stored) ? 1 : 0;
-      if (in.reals != null && stored.decimalValue().signum() == 0) {
-        in.reals.add(new Spellings.Real(Spellings.ZERO, start, in.at));
+    if (value instanceof Number number && !Spellings.isBinary(number)) {
+      in.respelled += Spellings.isWrittenAs(number, stored) ? 0 : 1;
+      if (in.reals != null) {
+        in.reals.add(new Spellings.Real(number, start, in.at));
       }
     }
     noteLoss(in, value, stored);

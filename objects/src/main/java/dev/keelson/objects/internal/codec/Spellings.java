@@ -31,20 +31,15 @@ import org.jspecify.annotations.Nullable;
  * a wider type would read as 0.10000000149. So a value is written as it was stored in the record
  * that is passed on, or else in the object that is replaced.
  *
- * <p>The same goes for -0.0, which an integer or a {@code BigDecimal} reads as 0.
+ * <p>A number that would only change its notation, as 100 does to 100.0 or -0.0 to 0, keeps that in
+ * its own {@link Path} and gives it to no other.
  *
- * <p>If the source has a value in several forms, each {@link Path} keeps its own. If one collection
- * has several and is edited, there may be no telling which became which. A zero is then written as
- * the 0 that the program gave, and any other number is refused.
+ * <p>If the source has a value in several forms, each path keeps its own. If one collection has
+ * several and is edited, there may be no telling which became which. Equal numbers are then written
+ * as the program gave them, and any others are refused.
  */
 public final class Spellings {
-  /** Stands for the zero of any type that has no negative one. */
-  static final Number ZERO = 0;
-
-  /**
-   * A {@code float}, a {@code double} or {@link #ZERO}, and the range of bytes that it was read
-   * from.
-   */
+  /** A number, and the range of bytes that it was read from. */
   record Real(Number value, int from, int to) {}
 
   /** A record in some bytes. */
@@ -73,9 +68,13 @@ public final class Spellings {
       return isWrittenAs(real.value, form(real));
     }
 
-    /** Of two forms of a value the first, unless it is only what the value is written as. */
+    private boolean hasOtherDigits(Real real) {
+      return !isSameNumber(real.value, form(real));
+    }
+
+    /** Of two forms of a value the first, unless it has the digits that the value is written in. */
     private Real preferred(Real first, Real second) {
-      return isPlain(first) ? second : first;
+      return hasOtherDigits(first) ? first : second;
     }
 
     private boolean areAlike(Real one, Real other) {
@@ -162,7 +161,8 @@ public final class Spellings {
       return;
     }
     BigDecimal number = stored.decimalValue();
-    if (number.compareTo(new BigDecimal(value.toString())) == 0
+    if (isSameNumber(value, stored)
+        || number.compareTo(new BigDecimal(value.toString())) == 0
         || number.compareTo(new BigDecimal(value.doubleValue())) == 0
         || (value instanceof Double real && isPrintedFrom(real, number))) {
       in.respelled++;
@@ -196,7 +196,23 @@ public final class Spellings {
     return size < 1e6 && Math.rint(size * scale) / scale == size;
   }
 
-  private static boolean isWrittenAs(Number value, JsonNode stored) {
+  /** Whether a value that was read from this item is written as just that. */
+  static boolean isWrittenAs(Number value, JsonNode stored) {
+    if (isBinary(value)) {
+      return stored.isDouble() && isSameNumber(value, stored);
+    }
+    return value instanceof BigDecimal ? stored.isBigDecimal() : stored.isIntegralNumber();
+  }
+
+  static boolean isBinary(Number value) {
+    return value instanceof Float || value instanceof Double;
+  }
+
+  /** Whether it is written as an equal number, in any notation. */
+  private static boolean isSameNumber(Number value, JsonNode stored) {
+    if (!isBinary(value)) {
+      return true;
+    }
     double written = value.doubleValue();
     if (stored.isDouble()) {
       return Double.compare(written, stored.doubleValue()) == 0;
@@ -212,11 +228,10 @@ public final class Spellings {
     Map<Number, Real> forms = new HashMap<>();
     Set<Number> mixed = new HashSet<>();
     for (Real read : reads) {
-      if (read.value.equals(ZERO)) {
-        if (isNegativeZero(source.form(read))) {
-          mixed.add(ZERO);
-        }
-      } else if (forms.putIfAbsent(read.value, read) instanceof Real known
+      if (!source.isPlain(read) && !source.hasOtherDigits(read)) {
+        mixed.add(read.value);
+      }
+      if (forms.putIfAbsent(read.value, read) instanceof Real known
           && !source.areAlike(known, read)) {
         mixed.add(read.value);
         forms.put(read.value, source.preferred(known, read));
@@ -232,7 +247,9 @@ public final class Spellings {
       after.groups.forEach(
           (group, now) -> {
             List<Real> was = before.groups.getOrDefault(group, List.of());
-            if (!group.path.isWithin(edited.keySet()) && areInPlace(source, was, now)) {
+            boolean keepsOrder =
+                !group.path.isWithin(edited.keySet()) || areInterchangeable(source, was);
+            if (keepsOrder && areInPlace(source, was, now)) {
               for (int i = 0; i < now.size(); i++) {
                 spell(now.get(i), source, was.get(i));
               }
@@ -242,8 +259,18 @@ public final class Spellings {
           });
     }
     for (Real write : writes) {
-      spell(write, source, forms.get(write.value));
+      if (forms.get(write.value) instanceof Real form && source.hasOtherDigits(form)) {
+        spell(write, source, form);
+      } else if (forms.containsKey(write.value)) {
+        decided.set(write.from);
+      }
     }
+  }
+
+  /** Whether every reader would see the same numbers if these took each other's forms. */
+  private static boolean areInterchangeable(Source source, List<Real> reads) {
+    return reads.stream()
+        .noneMatch(read -> source.hasOtherDigits(read) || isNegativeZero(source.form(read)));
   }
 
   /** False if a record that was passed on shows that numbers which look alike have moved. */
@@ -274,10 +301,12 @@ public final class Spellings {
     }
     Stream<JsonNode> forms = left.stream().map(source::form);
     BigDecimal first = source.form(left.getFirst()).decimalValue();
-    if (group.value.equals(ZERO)) {
-      if (open.size() > left.size() || !forms.allMatch(Spellings::isNegativeZero)) {
-        return;
+    if (left.stream().noneMatch(source::hasOtherDigits)) {
+      if (left.stream().allMatch(read -> source.areAlike(read, left.getFirst()))
+          && (open.size() <= left.size() || areInterchangeable(source, left))) {
+        open.stream().limit(left.size()).forEach(write -> spell(write, source, left.getFirst()));
       }
+      return;
     } else if (forms.anyMatch(form -> form.decimalValue().compareTo(first) != 0)) {
       throw new WrongTypeException(
           ("%.200s holds different numbers that all read as %s, and this edit does not show which"
@@ -287,8 +316,8 @@ public final class Spellings {
     open.forEach(write -> spell(write, source, left.getFirst()));
   }
 
-  private void spell(Real write, Source source, @Nullable Real form) {
-    if (form != null && !decided.get(write.from)) {
+  private void spell(Real write, Source source, Real form) {
+    if (!decided.get(write.from)) {
       decided.set(write.from);
       if (!isWrittenAs(write.value, source.form(form))) {
         respelled.set(write.from);
