@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.lang.ref.Reference;
@@ -11,22 +12,27 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of programs that have not marked the sets and maps of 0.4.0 {@link Unordered}. */
+/** The limits for programs that have not marked the sets and maps of 0.4.0 {@link Unordered}. */
 @SuppressWarnings("UnusedMethod") // Reads call the constructors.
 class UnmarkedOldSetsTest extends SharedObjects {
   @Test
-  @ExpectedToFail(withExceptions = WrongTypeException.class)
-  void aMapThatItsRecordCopiesCanBeWrittenUnchanged() {
+  void aMapThatItsRecordReordersIsWrittenOnlyOnceItIsMarked() {
     record Loads(Map<Integer, Integer> byDeck) {
       Loads {
         byDeck = new HashMap<>(byDeck);
       }
     }
     Ref<Loads> loads = imported(Loads.class, "{'byDeck':[[2,0],[1,0]]}");
-    modify(loads, same -> same);
-    assertThat(json(loads)).isEqualTo("{'byDeck':[[2,0],[1,0]]}");
+    assertRefused(tx -> tx.modify(loads, same -> same), "Loads.byDeck", "@Unordered");
+    @StoredAs("Loads")
+    record MarkedLoads(@Unordered Map<Integer, Integer> byDeck) {
+      MarkedLoads {
+        byDeck = new HashMap<>(byDeck);
+      }
+    }
+    modify(loads.as(MarkedLoads.class), same -> same);
+    assertThat(json(loads)).isEqualTo("{'byDeck':[[1,0],[2,0]]}");
   }
 
   @Test
@@ -35,8 +41,8 @@ class UnmarkedOldSetsTest extends SharedObjects {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void asManyUnmarkedSetsAreToo(@TempDir Path folder) throws Exception {
+  void thereUnmarkedSetsAreWrittenUpToTheLimitAndRefusedPastIt(@TempDir Path folder)
+      throws Exception {
     rewriteMesh(Mesh.class, folder);
   }
 
@@ -60,7 +66,17 @@ class UnmarkedOldSetsTest extends SharedObjects {
     private Rewrite() {}
 
     public static void main(String[] args) throws ClassNotFoundException {
-      rewrite(Class.forName(args[0]), oldMesh());
+      Class<?> type = Class.forName(args[0]);
+      if (type == Marked.class) {
+        rewrite(type, oldMesh(70_000));
+        return;
+      }
+      rewrite(type, oldMesh(20_000));
+      for (int sets : new int[] {20_001, 70_000}) {
+        assertThatThrownBy(() -> rewrite(type, oldMesh(sets)))
+            .isInstanceOf(WrongTypeException.class)
+            .hasMessageContainingAll("Mesh.faces", "20000", "@Unordered");
+      }
     }
 
     private static <T> void rewrite(Class<T> type, byte[] stored) {
@@ -73,10 +89,10 @@ class UnmarkedOldSetsTest extends SharedObjects {
       }
     }
 
-    private static byte[] oldMesh() {
+    private static byte[] oldMesh(int sets) {
       var fields = JsonNodeFactory.instance.objectNode();
       var faces = fields.putArray("faces");
-      for (int i = 0; i < 70_000; i++) {
+      for (int i = 0; i < sets; i++) {
         faces.addArray().add(i).add(i + 1).add(i + 2);
       }
       return new Document("Mesh", fields).encode();

@@ -85,6 +85,9 @@ final class OldSets {
   /** Arrays that share elements take quadratic time to compare. This many steps take a second. */
   private static final long MOST_STEPS = 250_000_000;
 
+  /** Guarding one takes some 300 bytes of heap, for as long as the program holds it. */
+  static final int MOST_IN_AN_OBJECT = 20_000;
+
   private final byte[] bytes;
   private final List<Write> writes;
   private final boolean[] isChecked;
@@ -104,6 +107,7 @@ final class OldSets {
    * Inner ranges come before those that contain them.
    */
   void check(List<Read> reads, int from, int to) {
+    checkCount(reads);
     if (reads.isEmpty() || from == to) {
       return;
     }
@@ -129,6 +133,15 @@ final class OldSets {
     settledFrom.put(from, reads);
     Literal head = ArrayKind.UNSTATED_HEAD;
     checked.forEach(write -> System.arraycopy(head.bytes(), 0, bytes, write.offset, head.length()));
+  }
+
+  static void checkCount(List<Read> reads) {
+    if (reads.size() > MOST_IN_AN_OBJECT) {
+      throw refusal(
+          reads.getLast().binding.field(),
+          "lists. A write can keep the orders of only %d in one object"
+              .formatted(MOST_IN_AN_OBJECT));
+    }
   }
 
   private static void checkSlot(
