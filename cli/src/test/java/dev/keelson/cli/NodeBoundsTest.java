@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that are each within their own limits, and together want more than a node has. */
 @Timeout(120)
@@ -168,6 +171,26 @@ class NodeBoundsTest {
     db.write(tx -> tx.create(new byte[1]));
     assertThat(node.isAlive()).isTrue();
     assertThat(scratch.resolve("log")).content().doesNotContain("Too many open files");
+  }
+
+  /** The leaking program has an admin's rights too. */
+  @ParameterizedTest(name = "TLS: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOperatorGetsIntoANodeThatIsFullOfWorkstations(boolean tls) throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(tls));
+    startWithFiles(256);
+    for (int i = 0; i < 112; i++) {
+      connect();
+    }
+    ClientOptions impatient = cluster.clientOptions().withTimeout(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> opened.add(Database.connect(impatient)))
+        .isInstanceOf(UnavailableException.class);
+
+    try (Admin admin = Admin.connect(cluster.clientOptions())) {
+      assertThat(admin.status(cluster.address(1)).leader()).isEqualTo(1);
+      assertThat(admin.sessions().workstations()).hasSizeGreaterThanOrEqualTo(112);
+      assertThat(admin.pins()).as("a call that needs a session").isEmpty();
+    }
   }
 
   private void start() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.net.Addresses;
@@ -107,6 +108,25 @@ class TlsTest {
       }
     }
     Puppet.await(() -> node.measure("connections_dropped") == strangers.size());
+    assertThat(node.connected).isEmpty();
+  }
+
+  @Test
+  void aCertificateWithoutARoleIsDeniedWithTheReason() throws Exception {
+    try (Caller client = callWith(authority.issue("ada", "Piping"));
+        Caller browser = callWith(authority.issue("ada", "Piping"))) {
+      assertThat(client.greet(new Hello.Client("x")).read(Wire.ANSWER).reply())
+          .isInstanceOfSatisfying(
+              Reply.Refused.class,
+              refusal -> {
+                assertThat(refusal.reason()).isEqualTo(Reply.Reason.DENIED);
+                assertThat(refusal.message()).contains("no role", "OU=writer");
+              });
+      client.expectEnd();
+      assertThat(browser.http("GET /", "db.example"))
+          .startsWith("HTTP/1.1 403")
+          .contains("no role");
+    }
     assertThat(node.connected).isEmpty();
   }
 

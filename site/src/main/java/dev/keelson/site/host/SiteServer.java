@@ -8,7 +8,10 @@ import dev.keelson.site.SiteNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -24,17 +27,22 @@ public final class SiteServer implements AutoCloseable {
   /** Any more workstations are turned away, and use the cluster directly. */
   private static final int MAX_CONNECTIONS = 4096;
 
+  /** So many more may ask for its status, and the oldest of them gives way. */
+  private static final int MAX_VISITORS = 64;
+
   /** What is not saved by then is fetched again, as after a crash. */
   private static final long SAVING_MILLIS = 10_000;
 
   private static final long PAUSE_NANOS = 10_000_000;
 
   final PageFiles files;
+  final ServerSocket port;
 
   private final @Nullable Renewable<Credentials> credentials;
-  private final ServerSocket port;
+
   private final SiteNode node;
   private final Set<WorkstationSocket> connections = ConcurrentHashMap.newKeySet();
+  private final int maxConnections;
   private final CountDownLatch removed = new CountDownLatch(1);
 
   /**
@@ -45,6 +53,17 @@ public final class SiteServer implements AutoCloseable {
    */
   public SiteServer(ClientOptions cluster, InetSocketAddress listen, Path data, long diskLimitBytes)
       throws IOException {
+    this(cluster, listen, data, diskLimitBytes, MAX_CONNECTIONS);
+  }
+
+  SiteServer(
+      ClientOptions cluster,
+      InetSocketAddress listen,
+      Path data,
+      long diskLimitBytes,
+      int maxConnections)
+      throws IOException {
+    this.maxConnections = maxConnections;
     Path folder = cluster.credentials();
     if (folder == null && (listen.isUnresolved() || !listen.getAddress().isLoopbackAddress())) {
       throw new IOException(
@@ -112,15 +131,21 @@ public final class SiteServer implements AutoCloseable {
   }
 
   private void accept() {
+    Deque<WorkstationSocket> visitors = new ArrayDeque<>();
     while (!port.isClosed()) {
       try {
-        WorkstationSocket connection = new WorkstationSocket(port.accept());
-        if (connections.size() < MAX_CONNECTIONS) {
-          connections.add(connection);
-          Thread.ofPlatform().name("site-reader").daemon().start(() -> serve(connection));
-        } else {
-          connection.close();
+        Socket socket = port.accept();
+        visitors.retainAll(connections);
+        boolean isVisitor = connections.size() - visitors.size() >= maxConnections;
+        WorkstationSocket connection = new WorkstationSocket(socket, isVisitor);
+        if (isVisitor) {
+          if (visitors.size() == MAX_VISITORS) {
+            visitors.removeFirst().close();
+          }
+          visitors.addLast(connection);
         }
+        connections.add(connection);
+        Thread.ofPlatform().name("site-reader").daemon().start(() -> serve(connection));
       } catch (IOException e) {
         LOG.debug("Cannot accept a connection", e);
         LockSupport.parkNanos(PAUSE_NANOS); // It may be out of file descriptors.

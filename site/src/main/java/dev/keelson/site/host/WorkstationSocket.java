@@ -11,6 +11,7 @@ import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TooLargeException;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
@@ -61,6 +62,10 @@ final class WorkstationSocket implements WorkstationLink {
   private record End() implements Queued {}
 
   private final Socket socket;
+
+  /** Whether it came when there was no room for a workstation, and may only ask for the status. */
+  private final boolean isVisitor;
+
   private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private String name = "";
@@ -68,7 +73,8 @@ final class WorkstationSocket implements WorkstationLink {
   /** When either side's certificate expires. */
   private long expiryMillis = Long.MAX_VALUE;
 
-  WorkstationSocket(Socket socket) {
+  WorkstationSocket(Socket socket, boolean isVisitor) {
+    this.isVisitor = isVisitor;
     this.socket = socket;
   }
 
@@ -94,7 +100,11 @@ final class WorkstationSocket implements WorkstationLink {
       listener = node.onConnect(this);
       Codec<Call> calls = Wire.CALL.at(version);
       while (true) {
-        listener.onCall(calls.decode(readFrame(in, MAX_CALL_BYTES)));
+        Call call = calls.decode(readFrame(in, MAX_CALL_BYTES));
+        if (isVisitor && !(call.request() instanceof Request.Admin.DescribeSite)) {
+          throw new IOException("there is no room for another workstation");
+        }
+        listener.onCall(call);
       }
     } catch (IOException | MalformedException | TooLargeException | NotInVersionException e) {
       LOG.debug(

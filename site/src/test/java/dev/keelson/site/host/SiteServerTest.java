@@ -1,12 +1,21 @@
 package dev.keelson.site.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Wire;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
@@ -15,6 +24,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SiteServerTest {
+  @Test
+  void givesItsStatusThoughItHasNoRoomForAWorkstation(@TempDir Path folder) throws IOException {
+    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
+    try (ServerSocket cluster = new ServerSocket(0, 1, loopback)) {
+      ClientOptions options = ClientOptions.of("127.0.0.1:" + cluster.getLocalPort());
+      var listen = new InetSocketAddress(loopback, 0);
+      try (var server = new SiteServer(options, listen, folder, 1 << 20, 0);
+          Socket operator = new Socket(loopback, server.port.getLocalPort());
+          Socket workstation = new Socket(loopback, server.port.getLocalPort())) {
+        assertThat(ask(operator, new Request.Admin.DescribeSite()))
+            .isInstanceOf(Reply.SiteReport.class);
+        assertThatIOException().isThrownBy(() -> ask(workstation, Request.Heartbeat.PING));
+      }
+    }
+  }
+
+  private static Reply ask(Socket socket, Request request) throws IOException {
+    Output frames = new Output();
+    Wire.HELLO.writeFrame(new Hello.Client("tester"), frames);
+    Wire.CALL.writeFrame(new Call(1, request), frames);
+    socket.getOutputStream().write(Wire.preamble());
+    socket.getOutputStream().write(frames.toArray());
+    var in = new DataInputStream(socket.getInputStream());
+    Wire.readNodesPreamble(in);
+    return Wire.ANSWER.decode(in.readNBytes(in.readInt())).reply();
+  }
+
   @Test
   void stopsThoughItsDiskHangs(@TempDir Path folder) throws IOException {
     InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
@@ -7,6 +8,8 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Offer;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.node.loop.Background;
@@ -312,6 +315,10 @@ final class Acceptor implements AutoCloseable {
   private final class Answering extends Greeting {
     private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
 
+    private static final String FORBIDDEN =
+        "HTTP/1.1 403 Forbidden\r\nContent-Type: text/plain; charset=utf-8\r\n"
+            + "X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n";
+
     private final Inside inside;
     private final Offer offer = Offer.ofNodeAt(clusterVersion);
 
@@ -325,6 +332,11 @@ final class Acceptor implements AutoCloseable {
       String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         checkDatabase(context.channel());
+        if (Tls.denialOf(context.channel()) instanceof String why) {
+          send(context.channel(), (FORBIDDEN + why + "\n").getBytes(StandardCharsets.UTF_8));
+          connectionFaults.close(context.channel(), why);
+          return false;
+        }
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
         Tls.onExpiry(context.channel(), why -> connectionFaults.close(context.channel(), why));
         context.pipeline().remove(this);
@@ -356,9 +368,17 @@ final class Acceptor implements AutoCloseable {
           yield null;
         }
         case Hello.Client client -> {
-          Principal principal = principalOf(channel, client.name());
           FormatVersion version = offer.clientVersionWith(theirs);
-          limit.onGreeted(channel);
+          if (Tls.denialOf(channel) instanceof String why) {
+            Output frame = new Output();
+            Reply denial = new Reply.Refused(Reply.Reason.DENIED, why);
+            Wire.ANSWER.at(version).writeFrame(new Answer(0, null, denial), frame);
+            send(channel, frame.toArray());
+            connectionFaults.note(channel, why);
+            yield null;
+          }
+          Principal principal = principalOf(channel, client.name());
+          limit.onGreeted(channel, ConnectionLimit.Use.VISITOR);
           yield inside.addClient(
               channel,
               new ClientTerms(
@@ -376,7 +396,7 @@ final class Acceptor implements AutoCloseable {
             throw new MalformedException("the caller's address is not host:port");
           }
           Codec<PeerMessage> codec = PeerMessage.CODEC.at(offer.peerVersionWith(theirs));
-          limit.onGreeted(channel);
+          limit.onGreeted(channel, ConnectionLimit.Use.NODE);
           yield inside.addPeer(channel, peer, codec, () -> send(channel, ownHello(peer.bulk())));
         }
       };

@@ -253,6 +253,7 @@ final class ClientConnection extends Connection implements ClientLink {
           throw new MalformedException("a piece belongs to no commit");
         }
       }
+      case Request.Open open when !clients.admits(this, open) -> {}
       case Request.Credit(long ticket, long bytes) -> {
         intake.advance(ticket, bytes, () -> send(new Answer(call.id(), null, Reply.DONE)));
         clients.grantSoon();

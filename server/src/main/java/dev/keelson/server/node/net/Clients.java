@@ -1,10 +1,13 @@
 package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.node.loop.Background;
+import dev.keelson.server.node.net.ConnectionLimit.Use;
+import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Collections;
@@ -24,7 +27,7 @@ final class Clients {
   private final Set<ClientConnection> connections = new HashSet<>();
   private final AtomicInteger assigned = new AtomicInteger();
   private final Credits calls;
-  private final int maxClients;
+  private final ConnectionLimit limit;
   private final long maxTotalBacklogBytes;
   private long totalBacklogBytes;
   private boolean grantIsDue;
@@ -32,8 +35,8 @@ final class Clients {
   /** Sweeps until a call that found no room is forgotten. Its client backs off meanwhile. */
   private int crowdedSweeps;
 
-  Clients(Traffic traffic, GatewayLogic logic, long heapBytes, int maxClients) {
-    this.maxClients = maxClients;
+  Clients(Traffic traffic, GatewayLogic logic, long heapBytes, ConnectionLimit limit) {
+    this.limit = limit;
     this.traffic = traffic;
     this.logic = logic;
     calls = Intake.creditsFor(heapBytes);
@@ -62,14 +65,20 @@ final class Clients {
     ClientConnection client = new ClientConnection(channel, traffic, this, terms);
     connections.add(client);
     traffic.runner.post(() -> client.introduceTo(logic));
-    if (connections.size() > maxClients) {
-      client.turnAway(
-          Reply.Reason.OVERLOADED,
-          "its gateway has "
-              + maxClients
-              + " clients, which is all that the node's heap and open files allow");
-    }
     return client;
+  }
+
+  /** Returns whether there is room for the session, and otherwise turns the client away. */
+  boolean admits(ClientConnection client, Request.Open open) {
+    boolean isOperator = open.operator() && client.principal().role() == Principal.Role.ADMIN;
+    if (limit.admitsSession(client.channel, isOperator ? Use.OPERATOR : Use.WORKSTATION)) {
+      return true;
+    }
+    client.turnAway(
+        Reply.Reason.OVERLOADED,
+        "the node has %s clients, which is all that its heap and open files allow"
+            .formatted(limit.maxWorkstations()));
+    return false;
   }
 
   void remove(ClientConnection client) {

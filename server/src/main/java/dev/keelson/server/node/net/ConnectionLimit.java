@@ -8,16 +8,30 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Keeps accepted connections within what the process has, so that the store can always open a file.
- * It handles the listening socket. At the limit it stops accepting, and closes the oldest
- * connection that has not said hello. Clients get only part of the limit, so there is such a one,
- * and nodes can always get in.
+ * Keeps accepted connections within what the process has, so that the store can always open a file,
+ * and so that nodes and operators can always get in. It handles the listening socket.
+ *
+ * <p>Workstations get seven eighths of the limit, less what nodes have, and more are refused. Other
+ * clients may go on to fifteen sixteenths, and connections that have not said hello to the limit.
+ * There the oldest gives way to a newcomer. A role would not tell an operator from a workstation,
+ * since a program may have an admin's certificate, and without TLS all do.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
+  /** What a connection has shown itself to be so far. */
+  enum Use {
+    UNGREETED,
+    NODE,
+    /** A client without a session, such as one that asks for the status. */
+    VISITOR,
+    OPERATOR,
+    WORKSTATION
+  }
 
   /** Several times what an idle connection takes. */
   private static final int HEAP_BYTES_EACH = 32 << 10;
@@ -25,26 +39,34 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   /** An idle node has about 70 files open, and its store opens 40 more. */
   private static final int LEAST_FILES = 256;
 
+  private static final int MOST_KEPT_FILES = 4096;
+
   private final long files;
   private final int limit;
   private final ConnectionFaults connectionFaults;
-  private final SequencedSet<Channel> ungreeted = new LinkedHashSet<>();
+
+  /** The oldest first. One that has been told to give way is in none. */
+  private final Map<Use, SequencedSet<Channel>> byUse = new EnumMap<>(Use.class);
+
   private int open;
 
-  ConnectionLimit(long heapBytes, ConnectionFaults connectionFaults) {
+  ConnectionLimit(long files, long heapBytes, ConnectionFaults connectionFaults) {
+    this.files = files;
     this.connectionFaults = connectionFaults;
-    files =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                && unix.getMaxFileDescriptorCount() > 0
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
     // For the store, the log, the jars and the connections that this node dials.
-    long keptFiles = Math.min(files / 2, Math.clamp(files / 4, 512, 4096));
+    long keptFiles = Math.min(files / 2, Math.min(LEAST_FILES / 2 + files / 4, MOST_KEPT_FILES));
     limit =
         Math.clamp(
             Math.min(files - keptFiles, heapBytes / HEAP_BYTES_EACH),
             2,
             NetworkLimits.MAX_CONNECTIONS);
+  }
+
+  static long filesOfThisProcess() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && unix.getMaxFileDescriptorCount() > 0
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
   }
 
   /** With too few files, connections would take those that the store needs. */
@@ -56,13 +78,35 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
   }
 
-  int maxClients() {
-    return limit - Math.ceilDiv(limit, 8);
+  synchronized int maxWorkstations() {
+    return limit - Math.ceilDiv(limit, 8) - all(Use.NODE).size();
   }
 
-  /** The connection is a client's or a node's, and no longer gives way to newer ones. */
-  synchronized void onGreeted(Channel channel) {
-    ungreeted.remove(channel);
+  /** The connection has said hello, as a node or a visitor. */
+  synchronized void onGreeted(Channel channel, Use use) {
+    if (!all(Use.UNGREETED).remove(channel)) {
+      return;
+    }
+    int greeted =
+        byUse.values().stream().mapToInt(SequencedSet::size).sum() - all(Use.UNGREETED).size();
+    if (greeted >= limit - Math.ceilDiv(limit, 16)) {
+      // From the larger group, so that a leak of one kind spares the other.
+      boolean hasMoreOperators = all(Use.OPERATOR).size() > all(Use.VISITOR).size();
+      closeOldest(hasMoreOperators ? Use.OPERATOR : Use.VISITOR, "it is no workstation's session");
+    }
+    all(use).add(channel);
+  }
+
+  /** A visitor opens a session, as an operator or a workstation. Returns whether there is room. */
+  synchronized boolean admitsSession(Channel channel, Use use) {
+    if (all(Use.VISITOR).contains(channel)) {
+      if (use == Use.WORKSTATION && all(use).size() >= maxWorkstations()) {
+        return false;
+      }
+      all(Use.VISITOR).remove(channel);
+      all(use).add(channel);
+    }
+    return true;
   }
 
   @Override
@@ -71,21 +115,28 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     Channel channel = (Channel) accepted;
     if (++open >= limit) {
       listener.config().setAutoRead(false);
-      if (!ungreeted.isEmpty()) {
-        Channel oldest = ungreeted.removeFirst();
-        connectionFaults.close(
-            oldest, "there are " + limit + " connections, and it has not said hello");
-      }
+      closeOldest(Use.UNGREETED, "it has not said hello");
     }
-    ungreeted.add(channel);
+    all(Use.UNGREETED).add(channel);
     context.fireChannelRead(channel);
     Background.whenDone(channel.closeFuture(), () -> onClosed(listener, channel));
   }
 
+  private void closeOldest(Use use, String why) {
+    if (!all(use).isEmpty()) {
+      connectionFaults.close(
+          all(use).removeFirst(), "there is room for " + limit + " connections, and " + why);
+    }
+  }
+
   private synchronized void onClosed(Channel listener, Channel channel) {
-    ungreeted.remove(channel);
+    byUse.values().forEach(channels -> channels.remove(channel));
     if (open-- == limit && listener.isOpen()) {
       listener.config().setAutoRead(true);
     }
+  }
+
+  private SequencedSet<Channel> all(Use use) {
+    return byUse.computeIfAbsent(use, _ -> new LinkedHashSet<>());
   }
 }

@@ -60,7 +60,7 @@ public final class Network implements AutoCloseable {
   public Network(Settings settings, Scheduler scheduler, Supplier<NodeLogic> logic) {
     this.scheduler = scheduler;
     connectionFaults = new ConnectionFaults(settings.node());
-    limit = new ConnectionLimit(heapBytes, connectionFaults);
+    limit = new ConnectionLimit(ConnectionLimit.filesOfThisProcess(), heapBytes, connectionFaults);
     node = settings.node();
     acceptor = new Acceptor(settings, connectionFaults, limit);
     for (AgentRunner runner : scheduler.peerRunners()) {
@@ -72,8 +72,8 @@ public final class Network implements AutoCloseable {
   /** Gives a gateway its share of the clients, which must be done before listening. */
   public void addGateway(AgentRunner runner, GatewayLogic gateway, int gatewayCount) {
     Traffic own = new Traffic(runner, connectionFaults);
-    int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
-    gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
+
+    gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, limit));
     runner.start(gateway);
     runner.pauseWhile(gateway::isBackedUp);
   }

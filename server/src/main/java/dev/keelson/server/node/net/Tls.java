@@ -18,6 +18,8 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -34,6 +36,20 @@ public final class Tls {
 
   private static final AttributeKey<X509Certificate> OWN_CERTIFICATE =
       AttributeKey.valueOf("keelson.certificate");
+
+  /** By a certificate's OU. A node could do anything as a peer, so as a client it is an admin. */
+  private static final Map<String, Principal.Role> ROLES =
+      Map.of(
+          "reader",
+          Principal.Role.READER,
+          "site",
+          Principal.Role.READER,
+          "writer",
+          Principal.Role.WRITER,
+          "admin",
+          Principal.Role.ADMIN,
+          "node",
+          Principal.Role.ADMIN);
 
   private record Contexts(Credentials credentials, SslContext answering, SslContext dialing) {}
 
@@ -146,19 +162,22 @@ public final class Tls {
     return subject.equals(Credentials.Subject.ofNode(node));
   }
 
-  /** A node could do anything as a peer, so as a client it is an admin. */
-  static Principal principalOf(Credentials.Subject subject, long otherDatabase)
-      throws SSLPeerUnverifiedException {
-    Principal.Role role =
-        switch (subject.role()) {
-          case "reader", "site" -> Principal.Role.READER;
-          case "writer" -> Principal.Role.WRITER;
-          case "admin", "node" -> Principal.Role.ADMIN;
-          default -> throw new SSLPeerUnverifiedException("the certificate has no known role");
-        };
-    if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
-      throw new SSLPeerUnverifiedException("the certificate has no usable name");
+  /** Why the other side's certificate, though trusted, entitles it to nothing. Otherwise null. */
+  static @Nullable String denialOf(Channel channel) throws SSLPeerUnverifiedException {
+    if (!(subjectOf(channel) instanceof Credentials.Subject subject)) {
+      return null;
+    } else if (!ROLES.containsKey(subject.role())) {
+      return "the certificate has no role: its subject needs OU=reader, OU=writer or OU=admin";
+    } else if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
+      return "the certificate has no usable name: its subject needs a CN of 1 to %s characters"
+          .formatted(Limits.NAME_CHARS);
     }
+    return null;
+  }
+
+  /** For a certificate that has no {@link #denialOf denial}. */
+  static Principal principalOf(Credentials.Subject subject, long otherDatabase) {
+    Principal.Role role = Objects.requireNonNull(ROLES.get(subject.role()));
     return new Principal(subject.name(), role, subject.role().equals("site"), otherDatabase);
   }
 
