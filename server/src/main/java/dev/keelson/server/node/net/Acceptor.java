@@ -316,8 +316,13 @@ final class Acceptor implements AutoCloseable {
     private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
 
     private static final String FORBIDDEN =
-        "HTTP/1.1 403 Forbidden\r\nContent-Type: text/plain; charset=utf-8\r\n"
-            + "X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n";
+        """
+        HTTP/1.1 403 Forbidden\r
+        Content-Type: text/plain; charset=utf-8\r
+        X-Content-Type-Options: nosniff\r
+        Connection: close\r
+        \r
+        """;
 
     private final Inside inside;
     private final Offer offer = Offer.ofNodeAt(clusterVersion);
