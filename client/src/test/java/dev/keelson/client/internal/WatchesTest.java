@@ -147,7 +147,7 @@ class WatchesTest extends ScriptedTest {
 
   private long viewsOpened() {
     Session session = ((Client) db).session;
-    return session.callInOrder(() -> session.cache().clock());
+    return session.callInOrder(() -> session.cache().views.clock());
   }
 
   private static final class Unprintable extends RuntimeException {

@@ -166,7 +166,8 @@ final class GuessSender {
   }
 
   private static long room(Cache cache, int share, long heldBytes) {
-    return Math.max(cache.budgetBytes() - cache.bytes(), cache.budgetBytes() / share - heldBytes);
+    return Math.max(
+        cache.budgetBytes() - cache.store.bytes(), cache.budgetBytes() / share - heldBytes);
   }
 
   private void freeOldRoom(long now) {
@@ -212,7 +213,7 @@ final class GuessSender {
     inFlight.add(call);
     pagesInFlight += call.pages;
     session.post(
-        new Request.Fetch(cache.through(), queries, true, cache.mayReadersAdvance()),
+        new Request.Fetch(cache.through(), queries, true, cache.views.mayReadersAdvance()),
         reply -> onReply(cache, call, reply));
   }
 

@@ -65,7 +65,7 @@ final class Guesses {
         if (guess != null) {
           drop(guess);
         }
-        guess = new Guess(page, slots, together, cache.clock());
+        guess = new Guess(page, slots, together, cache.views.clock());
         byPage.put(page, guess);
       }
       if (guess.state == State.QUEUED) {
@@ -132,7 +132,7 @@ final class Guesses {
 
   /** Rewards the sources of a guess that has come true. */
   void confirm(Guess guess, Cache cache) {
-    boolean timely = cache.clock() - guess.madeAt <= TIMELY_TRANSACTIONS;
+    boolean timely = cache.views.clock() - guess.madeAt <= TIMELY_TRANSACTIONS;
     guess.sources.forEach(timely ? Source::reward : Source::refund);
     drop(guess);
   }

@@ -241,7 +241,7 @@ public final class ReadAhead implements Session.Participant {
   /** Tells whether it posted anything. */
   private boolean sendIfWorthIt() {
     boolean isFar = distance.worthOfAWait() > Distance.MIN_WORTH;
-    return session.cache().hasReaders()
+    return session.cache().views.hasReaders()
         && (isFar || sender.queued() >= WORTH_A_REQUEST)
         && sender.send();
   }

@@ -152,7 +152,7 @@ public final class ChangedIndexes {
         || candidates.contains(id)) {
       Before before = new Before(id, below(id, old), until);
       compareLater(before);
-      if (IndexNodes.isBranch(old.value()) && cache.hasReaderIn(old.number(), until)) {
+      if (IndexNodes.isBranch(old.value()) && cache.views.hasReaderIn(old.number(), until)) {
         InView inView = new InView(before, old.number());
         for (long child : before.children) {
           List<InView> parents = inViews.computeIfAbsent(child, unused -> new ArrayList<>(1));
@@ -237,7 +237,8 @@ public final class ChangedIndexes {
     long awaited = awaitedBytes;
     for (long id : named) {
       boolean isAtHand = cache.find(id, number) instanceof Copy copy && !copy.isWithheld();
-      if (!isWanted(id) && (isAtHand || cache.savedPageFits(awaited + Limits.SMALL_OBJECT_BYTES))) {
+      if (!isWanted(id)
+          && (isAtHand || cache.store.savedPageFits(awaited + Limits.SMALL_OBJECT_BYTES))) {
         members.add(id);
         awaited += isAtHand ? 0 : Limits.SMALL_OBJECT_BYTES;
         if (cache.page(Ids.page(id)) == null) {
@@ -289,7 +290,7 @@ public final class ChangedIndexes {
     added.keySet().forEach(nodes::add);
     for (int i = 0; i < nodes.pageCount(); i++) {
       if (cache.page(nodes.page(i)) instanceof Page page && holdsOnlyDeleted(page, nodes.mask(i))) {
-        cache.drop(page);
+        cache.store.drop(page);
         dropped.add(page.id);
       }
     }
@@ -298,7 +299,7 @@ public final class ChangedIndexes {
   void forgetEndedViews() {
     inViews
         .values()
-        .forEach(all -> all.removeIf(one -> !cache.hasReaderIn(one.from, one.before.until)));
+        .forEach(all -> all.removeIf(one -> !cache.views.hasReaderIn(one.from, one.before.until)));
     inViews.values().removeIf(List::isEmpty);
     inViewsBytes =
         inViews.values().stream().mapToLong(List::size).sum() * (ENTRY_BYTES + CHILD_BYTES);
@@ -312,7 +313,7 @@ public final class ChangedIndexes {
           added.remove(Ids.of(id, Long.numberOfTrailingZeros(rest)));
         }
         surplus.remove(id);
-        cache.drop(page);
+        cache.store.drop(page);
         dropped.add(id);
         return true;
       }
@@ -331,7 +332,7 @@ public final class ChangedIndexes {
 
   private boolean isSurplus(long id) {
     return cache.page(id) instanceof Page page
-        ? page.uses == 0 && cache.watchedSlots(id) == 0
+        ? page.uses == 0 && cache.watched.slots(id) == 0
         : cache.unloaded.contains(id);
   }
 
@@ -358,7 +359,7 @@ public final class ChangedIndexes {
     }
     return page.newest() > 0
         && (page.wantedSlots() & ~slots) == 0
-        && cache.watchedSlots(page.id) == 0
+        && cache.watched.slots(page.id) == 0
         && !cache.picture.anyIn(0, page.newest() - 1)
         && areFollowedTo(page.newest());
   }
@@ -420,7 +421,7 @@ public final class ChangedIndexes {
 
   /** Nobody has read the node, so it may push nothing out. */
   private boolean findsRoom(long id, long bytes) {
-    if (!cache.savedPageFits(awaitedBytes + bytes)) {
+    if (!cache.store.savedPageFits(awaitedBytes + bytes)) {
       return false;
     }
     if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -138,5 +139,15 @@ final class PageTable {
       i = (i + 1) & mask;
     }
     CELL.setRelease(table, i, page);
+  }
+
+  /** All pages, the most recently used first. */
+  List<Page> byRecency() {
+    record Used(Page page, long at) {} // Readers go on changing the pages during the sort.
+    return all().stream()
+        .map(page -> new Used(page, page.lastUsed))
+        .sorted(Comparator.comparingLong(Used::at).reversed())
+        .map(Used::page)
+        .toList();
   }
 }

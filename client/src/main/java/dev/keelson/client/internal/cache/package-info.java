@@ -1,6 +1,9 @@
 /**
  * The cached pages and their versions. It does no I/O and sends nothing.
  *
+ * <p>{@code Cache} answers reads. {@code PageUpdates} puts versions in, {@code PageCache} evicts,
+ * {@code Tracking} follows what the gateway pushes, and {@code OpenViews} knows the readers.
+ *
  * <p>Pages are evicted by S3-FIFO. A page's values lie in one array, which is reused once no open
  * view can see it. A miss fetches the rest of its page only if similar misses have lately been
  * followed by reads of their neighbours.

@@ -421,7 +421,7 @@ public final class CacheFile implements Session.Participant {
         return false;
       }
       long bytes = log.bytesOf(id);
-      fits = session.callInOrder(() -> cache.savedPageFits(bytes));
+      fits = session.callInOrder(() -> cache.store.savedPageFits(bytes));
       saved = fits ? log.read(id) : null;
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
@@ -433,8 +433,8 @@ public final class CacheFile implements Session.Participant {
 
   private static void restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
     if (cache.unloaded.take(id) && saved != null) {
-      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
-      cache.trim();
+      cache.updates.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
+      cache.store.trim();
     }
   }
 

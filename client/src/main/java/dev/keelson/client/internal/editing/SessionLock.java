@@ -140,7 +140,7 @@ final class SessionLock {
   private void unlock() {
     try {
       memory.set(state.heapBytes());
-      shared.session.runInOrder(() -> shared.session.cache().trim());
+      shared.session.runInOrder(() -> shared.session.cache().store.trim());
     } finally {
       lock.unlock();
     }

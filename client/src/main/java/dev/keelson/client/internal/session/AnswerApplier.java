@@ -115,7 +115,7 @@ final class AnswerApplier {
       }
       exchange.reply = reply;
     }
-    cache.trim();
+    cache.store.trim();
     for (Session.Participant participant : participants) {
       participant.onNews(answer);
       participant.onAnswer();

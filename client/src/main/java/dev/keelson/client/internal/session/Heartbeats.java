@@ -41,7 +41,7 @@ final class Heartbeats {
 
   /** A heartbeat with the readers' pins. The caller must send it, or its pins. */
   Request.Heartbeat next() {
-    return leases.heartbeat(cache.get().pins(platform.nanoTime()), platform::randomLong);
+    return leases.heartbeat(cache.get().views.pins(platform.nanoTime()), platform::randomLong);
   }
 
   void send() {
@@ -56,7 +56,7 @@ final class Heartbeats {
    */
   void tick(Connection current, boolean wantsPing, BooleanSupplier isRelying) {
     boolean hasUsage = usage.tick(platform.nanoTime()) && current.open;
-    if (leases.tick(cache.get().pins(platform.nanoTime()))
+    if (leases.tick(cache.get().views.pins(platform.nanoTime()))
         || hasUsage
         || liveness.wantsPing()
         || wantsPing

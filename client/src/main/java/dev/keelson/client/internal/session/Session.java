@@ -191,7 +191,7 @@ public final class Session {
   public long openReader(Cache history, Cache.Reader reader) {
     try (var held = lock()) {
       reader.moveTo(history.through());
-      return history.open(reader);
+      return history.views.open(reader);
     }
   }
 
@@ -203,7 +203,7 @@ public final class Session {
 
   public <T> void keepDecoded(Cache history, long id, long number, Decoder<T> decoder, T value) {
     long bytes = decoder.heapBytes(value) + decoder.extraBytes(value);
-    runInOrder(() -> history.keepDecoded(id, number, decoder, value, bytes));
+    runInOrder(() -> history.store.keepDecoded(id, number, decoder, value, bytes));
   }
 
   /**
@@ -308,9 +308,9 @@ public final class Session {
       return;
     }
     calls.add(exchange);
-    if (cache().pullBusyPages()
+    if (cache().tracking.pullBusyPages()
         || !(exchange.request instanceof Request.Fetch)
-        || cache().forgettablePages() >= FORGET_PAGES) {
+        || cache().tracking.forgettablePages() >= FORGET_PAGES) {
       sendForget();
     }
     calls.sendQueued();
@@ -380,7 +380,7 @@ public final class Session {
   public ClientStats stats() {
     try (var held = lock()) {
       Connection current = guard.current();
-      return counters.toStats(cache().bytes(), current == null ? null : current.link);
+      return counters.toStats(cache().store.bytes(), current == null ? null : current.link);
     }
   }
 
@@ -442,10 +442,10 @@ public final class Session {
    * Skips pages with a fetch in flight, since its answer would wrongly say that they are tracked.
    */
   private void sendForget() {
-    if (cache().forgettablePages() == 0) {
+    if (cache().tracking.forgettablePages() == 0) {
       return;
     }
-    ObjectSet objects = cache().takeForgettable(calls.pagesBeingFetched()::contains);
+    ObjectSet objects = cache().tracking.takeForgettable(calls.pagesBeingFetched()::contains);
     if (objects.pageCount() > 0) {
       post(Request.Forget.of(objects), null);
     }
@@ -502,7 +502,7 @@ public final class Session {
     @Override
     public void onDropped(Connection gone) {
       if (gone.open) {
-        cache().onGap();
+        cache().tracking.onGap();
         participants.forEach(Participant::onLost);
       }
       heartbeats.onLost();
@@ -515,7 +515,7 @@ public final class Session {
       if (guard.hasFailed()) {
         mend();
       }
-      cache().dropUnneededCopies();
+      cache().store.dropUnneededCopies();
       cache().budget.edits.releaseCollected();
       if (failover.isOutdated()) {
         lockKeepAlive.rest();
@@ -539,7 +539,8 @@ public final class Session {
 
     @Override
     public int skipIdleTicks() {
-      boolean quiet = isOpen() && calls.hasNoneInFlight() && !cache().hasReaders() && !isRelying();
+      boolean quiet =
+          isOpen() && calls.hasNoneInFlight() && !cache().views.hasReaders() && !isRelying();
       return quiet && !hasSite() ? leases.skipIdleTicks() : 0;
     }
   }

@@ -51,7 +51,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
 
   private static final int MAX_CONFLICTS = 4096;
 
-  final PageMasks reads = cache.takeReadSet();
+  final PageMasks reads = cache.spares.takeReadSet();
 
   private boolean hasReadWholeTable;
 
@@ -367,7 +367,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
     } else if (!confirm()) {
       return false;
     }
-    cache.giveBack(reads);
+    cache.spares.giveBack(reads);
     return true;
   }
 
@@ -641,7 +641,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
       load(id, need);
     }
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {
-      cache.noteHotRead(id, clock);
+      cache.views.noteHotRead(id, clock);
     }
     waitedNanos = session.platform.nanoTime() - start;
   }

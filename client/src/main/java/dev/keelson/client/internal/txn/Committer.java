@@ -102,7 +102,7 @@ public final class Committer {
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.Committed(long number)) {
-            tx.cache.committed(number, upload.writes(), tx::wasEmpty);
+            tx.cache.updates.committed(number, upload.writes(), tx::wasEmpty);
           }
         };
     while (true) {

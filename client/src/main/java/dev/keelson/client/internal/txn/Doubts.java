@@ -37,9 +37,9 @@ final class Doubts {
         entries.replace(
             doubt, new Entry(ObjectSet.EMPTY, ObjectSet.EMPTY, OptionalLong.of(number)));
     if (entry == null) {
-      cache.committedWithoutValues(number, ObjectSet.EMPTY, null);
+      cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, null);
     } else {
-      cache.committedWithoutValues(number, entry.written, entry.changed);
+      cache.updates.committedWithoutValues(number, entry.written, entry.changed);
     }
   }
 

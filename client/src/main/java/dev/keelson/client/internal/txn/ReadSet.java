@@ -110,8 +110,8 @@ final class ReadSet {
   /** Lets the next transaction use its arrays, if it keeps versions. It is not used after this. */
   void recycle(Cache cache) {
     if (seen != null) {
-      cache.giveBack(ids);
-      cache.giveBack(seen);
+      cache.spares.giveBack(ids);
+      cache.spares.giveBack(seen);
       seen = null;
     }
   }

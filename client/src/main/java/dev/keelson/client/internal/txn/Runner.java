@@ -167,7 +167,8 @@ public final class Runner {
       PullPolicy.Use use) {
     long present =
         asksFirst(reads)
-            ? shared.fetcher.readIndex(cache, cache.likelyHotObject(), Request.Sync.NOW, deadline)
+            ? shared.fetcher.readIndex(
+                cache, cache.views.likelyHotObject(), Request.Sync.NOW, deadline)
             : Attempt.NO_READ_INDEX;
     Attempt earlier = null;
     while (true) {
@@ -177,7 +178,7 @@ public final class Runner {
       if (earlier != null) {
         attempt.beLastAfter(earlier);
       } else if (session.hasSite() || reads.prefersReruns(session.roundTrips.shortestNanos())) {
-        attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.likelyHotObject() : 0);
+        attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.views.likelyHotObject() : 0);
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
@@ -214,7 +215,7 @@ public final class Runner {
     long present = Attempt.NO_READ_INDEX;
     boolean askedFirst = early == null && asksFirst(updates);
     if (askedFirst) {
-      shared.fetcher.refresh(cache, cache.likelyHotObject(), deadline);
+      shared.fetcher.refresh(cache, cache.views.likelyHotObject(), deadline);
     } else if (session.hasSite()) {
       shared.fetcher.catchUpWithSite(cache, deadline);
     }

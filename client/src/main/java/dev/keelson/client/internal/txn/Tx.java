@@ -105,7 +105,7 @@ public sealed class Tx extends Attempt
     this.start = start;
     this.refreshed = start != Start.STALE;
     this.refreshedNanos = beganNanos;
-    readSet = new ReadSet(reads, explainsConflicts ? cache.takeSeenVersions() : null);
+    readSet = new ReadSet(reads, explainsConflicts ? cache.spares.takeSeenVersions() : null);
     CommittedValues committed = new Committed();
     protection = new WriteProtection(shared.guard, this, writes, committed);
     tableHook = new TableHook(this, lock, writes, committed);

@@ -416,7 +416,7 @@ public final class Fetcher {
             reply -> {
               if (reply instanceof Reply.Moved moved) {
                 for (Version version : moved.wanted()) {
-                  cache.offer(
+                  cache.updates.offer(
                       version.id(), Copy.of(version, bases.get(version.id())), cache.through());
                 }
               }
@@ -449,7 +449,7 @@ public final class Fetcher {
       page.noteRead(Ids.slot(id));
       if (page.uses == 0) {
         page.uses = 1;
-        page.lastUsed = cache.clock();
+        page.lastUsed = cache.views.clock();
       }
     }
     return copy == null ? null : new Found(copy, page, waited);
@@ -474,7 +474,7 @@ public final class Fetcher {
     }
     long snapshot = cache.through();
     List<Ask> missQueries = new ArrayList<>();
-    for (Page page : cache.takeStale(PAGES_TAKEN_ALONG)) {
+    for (Page page : cache.tracking.takeStale(PAGES_TAKEN_ALONG)) {
       long stale = MissQueries.withoutValues(cache, page, snapshot, Ids.ALL_SLOTS, false);
       if (stale != 0) {
         missQueries.add(MissQueries.smallValues(page, stale, snapshot));
@@ -578,7 +578,7 @@ public final class Fetcher {
             || images.get(i).page() != missQueries.get(i).query().page()) {
           throw new MalformedException("the pages that came are not those asked for");
         }
-        cache.install(snapshot, missQueries.get(i), images.get(i));
+        cache.updates.install(snapshot, missQueries.get(i), images.get(i));
       }
     }
   }

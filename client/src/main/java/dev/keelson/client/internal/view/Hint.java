@@ -108,14 +108,14 @@ final class Hint {
         next.add(ids[at]);
       }
     }
-    stopAtBytes = cache.arrivedBytes() + AGAIN_BYTES;
+    stopAtBytes = cache.updates.arrivedBytes() + AGAIN_BYTES;
     admitted = 0;
     fetch.accept(next);
   }
 
   /** How many of these large values may come now. Their sizes are known only once they have. */
   int admit(int values) {
-    long fit = (stopAtBytes - cache.arrivedBytes()) / cache.lastLargeBytes();
+    long fit = (stopAtBytes - cache.updates.arrivedBytes()) / cache.updates.lastLargeBytes();
     int count =
         Math.clamp(fit, admitted == 0 ? 1 : 0, Math.min(values, FIRST_LARGE + GROWTH * admitted));
     admitted += count;
@@ -124,23 +124,23 @@ final class Hint {
   }
 
   private boolean run(int first, Consumer<PageMasks> fetch) {
-    stopAtBytes = cache.arrivedBytes() + Math.max(limitBytes, cache.freeBytes());
+    stopAtBytes = cache.updates.arrivedBytes() + Math.max(limitBytes, cache.store.freeBytes());
     admitted = 0;
     cutShort = false;
     for (from = first; from < ids.length; from = to) {
-      long room = stopAtBytes - cache.arrivedBytes();
+      long room = stopAtBytes - cache.updates.arrivedBytes();
       if (from > first && room < limitBytes / LAST_STRETCH_SHARE) {
         takeStretch(limitBytes, Integer.MAX_VALUE);
         return true;
       }
       long assumed = takeStretch(room, Integer.MAX_VALUE);
-      if (from == 0 && stretch.pageCount() * cache.lastLargeBytes() > room) {
+      if (from == 0 && stretch.pageCount() * cache.updates.lastLargeBytes() > room) {
         assumed = takeStretch(room, SAMPLE_PAGES);
       }
-      long before = cache.arrivedBytes();
+      long before = cache.updates.arrivedBytes();
       fetch.accept(stretch);
-      if (cache.arrivedBytes() > before && assumed > 0 && admitted == 0) {
-        scale = Math.max(LEAST_SCALE, 1.25 * (cache.arrivedBytes() - before) / assumed);
+      if (cache.updates.arrivedBytes() > before && assumed > 0 && admitted == 0) {
+        scale = Math.max(LEAST_SCALE, 1.25 * (cache.updates.arrivedBytes() - before) / assumed);
       }
       if (cutShort) {
         from = Math.max(from, first + 1); // So that reads in any order end the hint in time.

@@ -211,7 +211,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   public final void load(long id, Need need) {
     if (uncached instanceof UncachedBatch batch
         && batch.isAt(id)
-        && (batch.hasBegun() || (!isKept(id, need) && session.callInOrder(cache::hasOverflowed)))) {
+        && (batch.hasBegun()
+            || (!isKept(id, need) && session.callInOrder(cache.store::hasOverflowed)))) {
       loadUncached(batch, id);
       return;
     }
@@ -243,7 +244,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Fetches at the snapshot, also while the replicas that have its versions are silent. */
   final void persist(Runnable fetch) {
-    session.runInOrder(() -> cache.onQuiet(this));
+    session.runInOrder(() -> cache.views.onQuiet(this));
     fetcher.persist(fetch, this::deadline, this::escape);
   }
 
@@ -300,7 +301,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private HeldPages held() {
-    held = held == null ? cache.newHeldPages() : held;
+    held = held == null ? cache.store.newHeldPages() : held;
     return held;
   }
 

@@ -201,6 +201,6 @@ final class Refill {
     }
     return ask.base() instanceof Copy base
         ? (int) (base.weight() >> 10)
-        : Math.max(LEAST_GUESS_KIB, (int) (cache.lastLargeBytes() >> 10));
+        : Math.max(LEAST_GUESS_KIB, (int) (cache.updates.lastLargeBytes() >> 10));
   }
 }

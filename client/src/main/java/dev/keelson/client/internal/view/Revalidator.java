@@ -116,7 +116,7 @@ public final class Revalidator implements Session.Participant {
     }
     Cache cache = session.cache();
     while (inFlight.size() < calls) {
-      List<Page> pages = cache.takeUnverified(Limits.FETCH_PAGES);
+      List<Page> pages = cache.tracking.takeUnverified(Limits.FETCH_PAGES);
       if (pages.isEmpty()) {
         break;
       }
@@ -153,6 +153,6 @@ public final class Revalidator implements Session.Participant {
   }
 
   private void requeue(List<Page> pages) {
-    pages.forEach(session.cache()::queueUnverified);
+    pages.forEach(session.cache().tracking::queueUnverified);
   }
 }

@@ -111,7 +111,7 @@ public final class Watches implements Session.Participant {
 
   @Override
   public void onAnswer() {
-    PageMasks changed = session.cache().takeWatchedChanges();
+    PageMasks changed = session.cache().watched.takeChanges();
     if (changed == null) {
       return;
     }
@@ -191,7 +191,7 @@ public final class Watches implements Session.Participant {
     Cache cache = session.cache();
     int total = watchedObjects;
     for (int i = 0; i < objects.pageCount(); i++) {
-      total += Long.bitCount(objects.mask(i) & ~cache.watchedSlots(objects.page(i)));
+      total += Long.bitCount(objects.mask(i) & ~cache.watched.slots(objects.page(i)));
     }
     return total <= Limits.WATCHED_OBJECTS;
   }
@@ -213,7 +213,7 @@ public final class Watches implements Session.Participant {
     for (int i = 0; i < objects.pageCount(); i++) {
       long page = objects.page(i);
       byPage.computeIfAbsent(page, key -> new LinkedHashSet<>()).add(watcher);
-      setWatched(page, cache.watchedSlots(page) | objects.mask(i));
+      setWatched(page, cache.watched.slots(page) | objects.mask(i));
     }
   }
 
@@ -243,7 +243,7 @@ public final class Watches implements Session.Participant {
   }
 
   private void setWatched(long page, long slots) {
-    long before = session.cache().watchedSlots(page);
+    long before = session.cache().watched.slots(page);
     if (slots != before) {
       watchedObjects += Long.bitCount(slots) - Long.bitCount(before);
       session.cache().setWatched(page, slots);
@@ -258,7 +258,7 @@ public final class Watches implements Session.Participant {
       toldSinceTick = true;
       long[] pages = byPage.keySet().stream().mapToLong(page -> page).toArray();
       session.post(
-          new Request.Watch(ObjectSet.ofPages(pages, session.cache()::watchedSlots)),
+          new Request.Watch(ObjectSet.ofPages(pages, session.cache().watched::slots)),
           reply -> gatewayTold &= reply instanceof Reply.Done);
     }
   }

@@ -20,7 +20,7 @@ class CacheGuardsTest {
   private static final byte[] VALUE = {1};
 
   private final Cache cache = new Cache(1 << 20);
-  private final Page page = cache.add(PAGE, 5, List.of(Version.value(X, 3, VALUE)));
+  private final Page page = cache.store.add(PAGE, 5, List.of(Version.value(X, 3, VALUE)));
 
   CacheGuardsTest() {
     cache.moveTo(7, 1, 10);
@@ -37,7 +37,7 @@ class CacheGuardsTest {
   void anAnswerThatLeavesOutSomeNumbersNeitherVerifiesNorTracksAPage() {
     install(10, 8, List.of());
     assertThat(cache.find(X, 10)).isNull();
-    assertThat(cache.takeForgettable(_ -> false).maskOf(PAGE)).isEqualTo(Ids.ALL_SLOTS);
+    assertThat(cache.tracking.takeForgettable(_ -> false).maskOf(PAGE)).isEqualTo(Ids.ALL_SLOTS);
   }
 
   @Test
@@ -49,21 +49,21 @@ class CacheGuardsTest {
   @Test
   void aCommitThatTheCacheHasNotReachedAddsNoPage() {
     List<Write> writes = List.of(new Write(Ids.of(11, 0), Write.Kind.PUT, VALUE));
-    cache.committed(11, writes, _ -> true);
+    cache.updates.committed(11, writes, _ -> true);
     assertThat(cache.page(11)).isNull();
-    cache.committed(10, writes, _ -> true);
+    cache.updates.committed(10, writes, _ -> true);
     assertThat(cache.page(11)).isNotNull();
   }
 
   @Test
   void whatWasDecodedFromAnEarlierVersionIsNotKept() {
-    cache.keepDecoded(X, 2, "decoder", "old", 0);
+    cache.store.keepDecoded(X, 2, "decoder", "old", 0);
     assertThat(page.decoded(0, 3, "decoder")).isNull();
   }
 
   @Test
   void aDecodedValueServesOnlyItsVersionAndItsDecoder() {
-    cache.keepDecoded(X, 3, "decoder", "value", 0);
+    cache.store.keepDecoded(X, 3, "decoder", "value", 0);
     assertThat(page.decoded(0, 3, "decoder")).isEqualTo("value");
     assertThat(page.decoded(0, 2, "decoder")).isNull();
     assertThat(page.decoded(0, 3, "another")).isNull();
@@ -71,7 +71,7 @@ class CacheGuardsTest {
 
   /** Installs a tracked image of the whole page, which found no version after {@code since}. */
   private void install(long snapshot, long since, List<Version> later) {
-    cache.install(
+    cache.updates.install(
         snapshot,
         new Cache.Ask(new PageQuery(PAGE, Ids.ALL_SLOTS, since, true), null),
         new PageImage(PAGE, List.of(), true, later));

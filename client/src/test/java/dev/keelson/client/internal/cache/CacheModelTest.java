@@ -150,7 +150,7 @@ class CacheModelTest {
         case 10 -> commitOwn();
         default -> {
           if (random.nextInt(4) == 0) {
-            cache.onGap();
+            cache.tracking.onGap();
             inFlight.clear();
             model.sessions.clear();
             session = model.open();
@@ -158,7 +158,7 @@ class CacheModelTest {
           }
         }
       }
-      cache.trim();
+      cache.store.trim();
     }
 
     long someId() {
@@ -188,16 +188,16 @@ class CacheModelTest {
       cache.advance(session.takeChanges());
       List<Write> writes = new ArrayList<>();
       values.forEach((id, value) -> writes.add(new Write(id, Write.Kind.PUT, value)));
-      cache.committed(number, writes, _ -> false);
+      cache.updates.committed(number, writes, _ -> false);
     }
 
     void openOrCloseView() {
       if (views.isEmpty() || (views.size() < 3 && random.nextBoolean())) {
         views.add(new OpenView(cache.through()));
-        cache.open(views.getLast());
+        cache.views.open(views.getLast());
       } else {
         cache.close(views.remove(random.nextInt(views.size())));
-        cache.dropUnneededCopies();
+        cache.store.dropUnneededCopies();
       }
     }
 
@@ -208,13 +208,13 @@ class CacheModelTest {
       if (!views.isEmpty() && random.nextBoolean()) {
         OpenView quiet = views.get(random.nextInt(views.size()));
         quiet.cursors.clear();
-        cache.onQuiet(quiet);
+        cache.views.onQuiet(quiet);
       }
       Page page = cache.page(Ids.page(id));
       Copy base = page == null ? null : page.head(Ids.slot(id)).deltaBase();
       Ask ask;
       if (page != null) {
-        page.touch(cache.clock(), cache.decodedShare.period());
+        page.touch(cache.views.clock(), cache.decodedShare.period());
         page.noteRead(Ids.slot(id));
       }
       if (random.nextBoolean()) {
@@ -237,13 +237,16 @@ class CacheModelTest {
         InFlight fetch = inFlight.remove(random.nextInt(inFlight.size()));
         PageImage image = session.fetch(fetch.snapshot, fetch.ask.query());
         cache.advance(session.takeChanges());
-        cache.install(fetch.snapshot, fetch.ask, image);
+        cache.updates.install(fetch.snapshot, fetch.ask, image);
       }
     }
 
     void forget() {
       LongPredicate fetching = id -> inFlight.stream().anyMatch(f -> f.ask.query().page() == id);
-      cache.takeForgettable(fetching).forEach(id -> session.forget(Ids.page(id), Ids.bit(id)));
+      cache
+          .tracking
+          .takeForgettable(fetching)
+          .forEach(id -> session.forget(Ids.page(id), Ids.bit(id)));
     }
 
     void check(String when) {
@@ -267,7 +270,7 @@ class CacheModelTest {
                 && page.weight() > valueBytes,
             when);
       }
-      require(charged <= cache.bytes() && cache.bytes() <= cache.budgetBytes(), when);
+      require(charged <= cache.store.bytes() && cache.store.bytes() <= cache.budgetBytes(), when);
       for (OpenView view : views) {
         for (long id = Ids.of(2, 0); id < Ids.of(2 + PAGES, 0); id++) {
           checkCursor(view, id, when);

@@ -36,7 +36,7 @@ class ChangedIndexesTest {
       assertThat(followsSplit()).isTrue();
       long tooLarge = nextId();
       put(tooLarge, new byte[4 << 20]);
-      cache.trim();
+      cache.store.trim();
       assertThat(cache.pages()).isEmpty();
     }
   }
@@ -86,13 +86,13 @@ class ChangedIndexesTest {
   }
 
   private void leaveRoom(int bytes) {
-    while (cache.savedPageFits(bytes)) {
+    while (cache.store.savedPageFits(bytes)) {
       put(nextId(), new byte[10_000]);
     }
   }
 
   private void put(long id, byte[] value) {
-    cache.add(Ids.page(id), 2, List.of(Version.value(id, 2, value))).want(Ids.bit(id));
+    cache.store.add(Ids.page(id), 2, List.of(Version.value(id, 2, value))).want(Ids.bit(id));
   }
 
   private long nextId() {

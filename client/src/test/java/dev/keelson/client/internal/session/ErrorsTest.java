@@ -126,7 +126,7 @@ class ErrorsTest extends ScriptedTest {
     for (long id : ids) {
       assertThat(db.<Long>read(view -> view.get(id, NUMBER))).isEqualTo(5);
     }
-    awaitTrue(() -> !db.session.callInOrder(db.session.cache()::hasReaders));
+    awaitTrue(() -> !db.session.callInOrder(db.session.cache().views::hasReaders));
   }
 
   /** An object on another page than the last. */

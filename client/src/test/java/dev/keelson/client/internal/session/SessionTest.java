@@ -113,7 +113,8 @@ class SessionTest {
     open();
     PageQuery query = new PageQuery(PAGE, -1, 1, true);
     submit(new Request.Fetch(5, List.of(query)));
-    cache.install(5, new Cache.Ask(query, null), new PageImage(PAGE, List.of(), true, List.of()));
+    cache.updates.install(
+        5, new Cache.Ask(query, null), new PageImage(PAGE, List.of(), true, List.of()));
     submit(Request.Sync.PLAIN);
     assertThat(links.getLast().calls()).noneMatch(call -> call.request() instanceof Request.Forget);
 

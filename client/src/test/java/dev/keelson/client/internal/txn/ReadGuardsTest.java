@@ -185,7 +185,7 @@ class ReadGuardsTest extends ScriptedTest {
               }
             });
     while (!making.isDone()) {
-      assertThat(client.session.<long[]>callInOrder(() -> cache.pins(cluster.nanoTime())))
+      assertThat(client.session.<long[]>callInOrder(() -> cache.views.pins(cluster.nanoTime())))
           .isEmpty();
     }
     making.join();

@@ -67,7 +67,7 @@ class BatchesTest extends ScriptedTest {
     db.read(view -> view.getMany(ids));
     Cache cache = ((Client) db).session.cache();
     cache.budget.viewValues.add(1 << 20);
-    assertThat(cache.freeBytes()).isNegative();
+    assertThat(cache.store.freeBytes()).isNegative();
     new Hint(cache, new long[] {X, Y}, -1)
         .start(stretch -> assertThat(stretch.size()).isPositive());
   }
