@@ -21,11 +21,14 @@ import dev.keelson.server.wire.WalRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,9 +55,11 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   volatile Function<Request, Reply> answerer = _ -> Reply.DONE;
   volatile Predicate<Request> withholds = _ -> false;
   volatile long identity;
+  volatile List<Integer> members = List.of();
   Recovered recovered;
 
   private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, PeerMessage> repeated = new ConcurrentHashMap<>();
   private Host host;
 
   Puppet(NodeConfig config) {
@@ -92,6 +97,24 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
     orders.add(() -> action.accept(host));
   }
 
+  /** Sends a message in every step from now on. */
+  void keepSending(int node, PeerMessage message) {
+    repeated.put(node, message);
+  }
+
+  /** Returns once the node's thread is stuck, which it stays until the result is released. */
+  Semaphore hold() {
+    Semaphore stuck = new Semaphore(0);
+    Semaphore held = new Semaphore(0);
+    order(
+        _ -> {
+          stuck.release();
+          held.acquireUninterruptibly();
+        });
+    stuck.acquireUninterruptibly();
+    return held;
+  }
+
   <T> T ask(Function<Host, T> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     order(host -> answer.complete(question.apply(host)));
@@ -117,6 +140,18 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   @Override
   public void onMessage(int from, PeerMessage message) {
     messages.add(new Message(from, message));
+  }
+
+  @Override
+  public List<Integer> members() {
+    return members;
+  }
+
+  @Override
+  public void onArriving(int from) {
+    if (members.contains(from)) {
+      host.send(from, new PeerMessage.Arriving());
+    }
   }
 
   @Override
@@ -167,6 +202,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
     for (Runnable order; (order = orders.poll()) != null; ) {
       order.run();
     }
+    repeated.forEach(host::send);
     return host.nowMicros() + 2000;
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
@@ -7,8 +8,11 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Offer;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import io.netty.bootstrap.Bootstrap;
@@ -31,7 +35,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +64,9 @@ final class Acceptor implements AutoCloseable {
 
     /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
+
+    /** Whether that node's messages are being read and answered. On an acceptor thread. */
+    boolean isResponsiveTo(int node);
   }
 
   /** Takes a connection that this node has made, with the other's hello and the agreed codec. */
@@ -82,6 +91,7 @@ final class Acceptor implements AutoCloseable {
   private final EventLoopGroup clientThreads;
 
   private final long run = new SecureRandom().nextLong();
+  private volatile boolean isClosed;
   private volatile long database;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
@@ -98,9 +108,19 @@ final class Acceptor implements AutoCloseable {
             : newThreads("keelson-handshake", Math.clamp(cores / 2, 1, 4));
   }
 
-  private static EventLoopGroup newThreads(String name, int count) {
-    return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), Transport.handlers());
+  /** Netty only logs the failure of a whole event loop, and lets its thread end. */
+  private EventLoopGroup newThreads(String name, int count) {
+    ThreadFactory factory = Background.threads(new DefaultThreadFactory(name, true));
+    ThreadFactory lasting =
+        loop ->
+            factory.newThread(
+                () -> {
+                  loop.run();
+                  if (!isClosed) {
+                    throw new IllegalStateException("the thread " + name + " has ended");
+                  }
+                });
+    return new MultiThreadIoEventLoopGroup(count, lasting, Transport.handlers());
   }
 
   void listen(Inside inside) throws IOException {
@@ -125,20 +145,16 @@ final class Acceptor implements AutoCloseable {
   }
 
   /**
-   * Makes one attempt to reach a node. One of the callbacks follows, on the lane's thread, and that
-   * of a failure is told why. Each failure moves on to the next of a host's IP addresses.
+   * Makes one attempt to reach a node. The callbacks run on the lane's thread. {@code onClosed} is
+   * told why the attempt failed, but also runs when a connection that it made ends. Each failure
+   * moves on to the next of a host's IP addresses.
    */
-  void dial(PeerLane lane, String address, Connected onConnected, Consumer<String> onFailed) {
-    Dialing greeting = new Dialing(lane, onConnected);
-    Consumer<String> onClosed =
-        why ->
-            lane.traffic.runner.submit(
-                () -> {
-                  if (!greeting.connected) {
-                    onFailed.accept(why);
-                  }
-                });
-    lookUpAndConnect(address, lane.failures(), greeting, onClosed);
+  void dial(PeerLane lane, String address, Connected onConnected, Consumer<String> onClosed) {
+    lookUpAndConnect(
+        address,
+        lane.failures(),
+        new Dialing(lane, onConnected),
+        why -> lane.traffic.runner.submit(() -> onClosed.accept(why)));
   }
 
   /** Notes the node's database, and returns what it tells its namesakes from now on. */
@@ -166,24 +182,44 @@ final class Acceptor implements AutoCloseable {
     return answer;
   }
 
+  /** Asks whether another node is there, in a way that disturbs none of its connections. */
+  Future<LinkWatch.Probe> probe(int node, String address, int failures) {
+    CompletableFuture<LinkWatch.Probe> found = new CompletableFuture<>();
+    Calling greeting =
+        new Calling(ownNamesake()) {
+          @Override
+          @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
+            checkCertified(channel, node);
+            found.complete(LinkWatch.Probe.ANSWERED);
+            return null;
+          }
+        };
+    Consumer<String> onClosed =
+        _ ->
+            found.complete(
+                greeting.hasConnected ? LinkWatch.Probe.UNANSWERED : LinkWatch.Probe.UNREACHABLE);
+    lookUpAndConnect(address, failures, greeting, onClosed);
+    return found;
+  }
+
   void useVersion(FormatVersion cluster) {
     clusterVersion = cluster;
   }
 
   boolean isClosed() {
-    return threads.isShuttingDown();
+    return isClosed;
   }
 
   private void lookUpAndConnect(
       String address, int failures, Greeting greeting, Consumer<String> onClosed) {
     // Looking a name up may take seconds, so no event loop does it.
-    Thread.startVirtualThread(
+    Background.start(
         () -> {
           try {
             List<InetSocketAddress> targets = Addresses.toCall(address, settings.tls() != null);
             InetSocketAddress target = targets.get(Math.floorMod(failures, targets.size()));
             EventLoop thread = threads.next();
-            thread.execute(() -> connect(thread, target, greeting, onClosed));
+            Background.execute(thread, () -> connect(thread, target, greeting, onClosed));
           } catch (IOException | IllegalArgumentException e) {
             onClosed.accept(String.valueOf(e.getMessage()));
           } catch (RejectedExecutionException stopped) {
@@ -194,6 +230,7 @@ final class Acceptor implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     clientThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -211,13 +248,13 @@ final class Acceptor implements AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(initializer(true, () -> greeting))
             .connect(target);
-    connecting.addListener(
-        _ -> {
+    Background.whenDone(
+        connecting,
+        () -> {
           if (connecting.isSuccess()) {
-            connecting
-                .channel()
-                .closeFuture()
-                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+            Background.whenDone(
+                connecting.channel().closeFuture(),
+                () -> onClosed.accept("it did not answer the hello as that node"));
           } else {
             onClosed.accept(String.valueOf(connecting.cause().getMessage()));
           }
@@ -278,6 +315,15 @@ final class Acceptor implements AutoCloseable {
   private final class Answering extends Greeting {
     private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
 
+    private static final String FORBIDDEN =
+        """
+        HTTP/1.1 403 Forbidden\r
+        Content-Type: text/plain; charset=utf-8\r
+        X-Content-Type-Options: nosniff\r
+        Connection: close\r
+        \r
+        """;
+
     private final Inside inside;
     private final Offer offer = Offer.ofNodeAt(clusterVersion);
 
@@ -291,6 +337,11 @@ final class Acceptor implements AutoCloseable {
       String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         checkDatabase(context.channel());
+        if (Tls.denialOf(context.channel()) instanceof String why) {
+          send(context.channel(), (FORBIDDEN + why + "\n").getBytes(StandardCharsets.UTF_8));
+          connectionFaults.close(context.channel(), why);
+          return false;
+        }
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
         Tls.onExpiry(context.channel(), why -> connectionFaults.close(context.channel(), why));
         context.pipeline().remove(this);
@@ -310,7 +361,10 @@ final class Acceptor implements AutoCloseable {
       return switch (hello) {
         case Hello.Namesake other -> {
           checkCertified(channel, other.node());
-          send(channel, ownNamesake());
+          // A stalled node leaves a probe unanswered, or its silent links would be taken for dead.
+          if (other.node() == settings.node() || inside.isResponsiveTo(other.node())) {
+            send(channel, ownNamesake());
+          }
           if (other.node() == settings.node()
               && other.database() == database
               && other.run() != run) {
@@ -319,9 +373,17 @@ final class Acceptor implements AutoCloseable {
           yield null;
         }
         case Hello.Client client -> {
-          Principal principal = principalOf(channel, client.name());
           FormatVersion version = offer.clientVersionWith(theirs);
-          limit.onGreeted(channel);
+          if (Tls.denialOf(channel) instanceof String why) {
+            Output frame = new Output();
+            Reply denial = new Reply.Refused(Reply.Reason.DENIED, why);
+            Wire.ANSWER.at(version).writeFrame(new Answer(0, null, denial), frame);
+            send(channel, frame.toArray());
+            connectionFaults.note(channel, why);
+            yield null;
+          }
+          Principal principal = principalOf(channel, client.name());
+          limit.onGreeted(channel, ConnectionLimit.Use.VISITOR);
           yield inside.addClient(
               channel,
               new ClientTerms(
@@ -339,7 +401,7 @@ final class Acceptor implements AutoCloseable {
             throw new MalformedException("the caller's address is not host:port");
           }
           Codec<PeerMessage> codec = PeerMessage.CODEC.at(offer.peerVersionWith(theirs));
-          limit.onGreeted(channel);
+          limit.onGreeted(channel, ConnectionLimit.Use.NODE);
           yield inside.addPeer(channel, peer, codec, () -> send(channel, ownHello(peer.bulk())));
         }
       };
@@ -349,6 +411,7 @@ final class Acceptor implements AutoCloseable {
   /** The greeting of a connection that this node has made. */
   private abstract class Calling extends Greeting {
     private final Hello own;
+    volatile boolean hasConnected;
 
     Calling(Hello own) {
       super(connectionFaults, DIALER_PATIENCE);
@@ -357,6 +420,7 @@ final class Acceptor implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      hasConnected = true;
       send(context.channel(), Wire.preamble());
       send(context.channel(), own);
     }
@@ -372,9 +436,6 @@ final class Acceptor implements AutoCloseable {
     private final AgentRunner runner;
     private final Connected onConnected;
 
-    /** Of the lane's thread. */
-    boolean connected;
-
     Dialing(PeerLane lane, Connected onConnected) {
       super(ownHello(lane.bulk));
       this.node = lane.node;
@@ -389,12 +450,7 @@ final class Acceptor implements AutoCloseable {
         throw new MalformedException("node " + node + " should be there, but found " + hello);
       }
       Codec<PeerMessage> codec = PeerMessage.CODEC.at(Offer.ALL.peerVersionWith(theirs));
-      return new Arrival(
-          runner,
-          () -> {
-            connected = true;
-            return onConnected.open(channel, peer, codec);
-          });
+      return new Arrival(runner, () -> onConnected.open(channel, peer, codec));
     }
   }
 }

@@ -1,10 +1,15 @@
 package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.limits.NetworkLimits;
+import dev.keelson.server.node.loop.Background;
+import dev.keelson.server.node.net.ConnectionLimit.Use;
+import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,14 +20,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** One gateway's clients, and the bounds on the memory that they can tie up. */
 final class Clients {
 
-  private static final long SWEEP_NANOS = 1_000_000_000;
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
 
   private final Traffic traffic;
   private final GatewayLogic logic;
   private final Set<ClientConnection> connections = new HashSet<>();
   private final AtomicInteger assigned = new AtomicInteger();
   private final Credits calls;
-  private final int maxClients;
+  private final ConnectionLimit limit;
   private final long maxTotalBacklogBytes;
   private long totalBacklogBytes;
   private boolean grantIsDue;
@@ -30,19 +35,19 @@ final class Clients {
   /** Sweeps until a call that found no room is forgotten. Its client backs off meanwhile. */
   private int crowdedSweeps;
 
-  Clients(Traffic traffic, GatewayLogic logic, long heapBytes, int maxClients) {
-    this.maxClients = maxClients;
+  Clients(Traffic traffic, GatewayLogic logic, long heapBytes, ConnectionLimit limit) {
+    this.limit = limit;
     this.traffic = traffic;
     this.logic = logic;
     calls = Intake.creditsFor(heapBytes);
     maxTotalBacklogBytes = Math.max(NetworkLimits.CLIENT_BACKLOG_BYTES, heapBytes / 4);
-    sweep();
+    traffic.runner.every(SWEEP_PERIOD, this::sweep);
   }
 
   /** Counts a client that is on its way here. Any thread may call this. */
   Greeting.Arrival expect(Channel channel, ClientTerms terms) {
     assigned.incrementAndGet();
-    channel.closeFuture().addListener(_ -> assigned.decrementAndGet());
+    Background.whenDone(channel.closeFuture(), assigned::decrementAndGet);
     return new Greeting.Arrival(traffic.runner, () -> add(channel, terms));
   }
 
@@ -56,18 +61,24 @@ final class Clients {
   }
 
   private Connection add(Channel channel, ClientTerms terms) {
-    Transport.breakAfterSilence(channel, NetworkLimits.CLIENT_SILENCE_SECONDS);
+
     ClientConnection client = new ClientConnection(channel, traffic, this, terms);
     connections.add(client);
     traffic.runner.post(() -> client.introduceTo(logic));
-    if (connections.size() > maxClients) {
-      client.turnAway(
-          Reply.Reason.OVERLOADED,
-          "its gateway has "
-              + maxClients
-              + " clients, which is all that the node's heap and open files allow");
-    }
     return client;
+  }
+
+  /** Returns whether there is room for the session, and otherwise turns the client away. */
+  boolean admits(ClientConnection client, Request.Open open) {
+    boolean isOperator = open.operator() && client.principal().role() == Principal.Role.ADMIN;
+    if (limit.admitsSession(client.channel, isOperator ? Use.OPERATOR : Use.WORKSTATION)) {
+      return true;
+    }
+    client.turnAway(
+        Reply.Reason.OVERLOADED,
+        "the node has %s clients, which is all that its heap and open files allow"
+            .formatted(limit.maxWorkstations()));
+    return false;
   }
 
   void remove(ClientConnection client) {
@@ -122,6 +133,5 @@ final class Clients {
     crowdedSweeps = Math.max(0, crowdedSweeps - 1);
     List.copyOf(connections).forEach(client -> client.sweep(contended));
     grantSoon();
-    traffic.runner.schedule(this::sweep, SWEEP_NANOS);
   }
 }
