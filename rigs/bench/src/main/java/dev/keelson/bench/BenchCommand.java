@@ -95,7 +95,7 @@ final class BenchCommand implements Callable<Integer> {
         "oo7 goes with neither a node's fault nor another --store");
     Oo7 oo7;
     try (var cleanup = new Cleanup(console::progress)) {
-      Site site = site(new KeelsonStore(), serverCores(), cleanup);
+      Site site = site(new KeelsonStore(), cores(), cleanup);
       console.progress("Loading the design");
       oo7 =
           new Oo7(
@@ -109,16 +109,16 @@ final class BenchCommand implements Callable<Integer> {
     return console.show(oo7);
   }
 
-  private List<Integer> serverCores() throws InterruptedException {
-    return cluster.isGiven() ? List.of() : Site.setAsideCores(serverOptions, console);
+  private Cores cores() throws InterruptedException {
+    return cluster.isGiven() ? Cores.SHARED : Site.setAsideCores(serverOptions, console);
   }
 
-  private Site site(Store store, List<Integer> serverCores, Cleanup cleanup)
+  private Site site(Store store, Cores cores, Cleanup cleanup)
       throws IOException, InterruptedException {
     return cluster.isGiven()
         ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
         : Site.start(
-            store, serverOptions, serverCores, size.seed, workers.prefetch, console, cleanup);
+            store, serverOptions, cores, size.seed, workers.prefetch, console, cleanup);
   }
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
@@ -145,12 +145,12 @@ final class BenchCommand implements Callable<Integer> {
         .assign(workers.processes(1), workers.caches(roster(wanted, traffic), size.coldPages()));
 
     Require.that(!withFloor || !cluster.isGiven(), "Beside a given cluster, use `bench floor`");
-    List<Integer> serverCores = serverCores();
+    Cores cores = cores();
     Outcome floor =
         withFloor
-            ? FloorCommand.runHere(size, trafficOptions, serverOptions, serverCores, console)
+            ? FloorCommand.runHere(size, trafficOptions, serverOptions, cores, console)
             : null;
-    Site site = site(store, serverCores, cleanup);
+    Site site = site(store, cores, cleanup);
     Optional<Ship> found =
         cluster.isGiven() ? KeelsonStore.findShip(site.endpoint(), size.seed) : Optional.empty();
     Ship ship = found.map(size::checked).orElse(wanted);
@@ -163,7 +163,7 @@ final class BenchCommand implements Callable<Integer> {
 
     Fleet fleet = cleanup.add(new Fleet());
     double fillRate =
-        workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), console);
+        workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), serverOptions.roundTripMillis > 0, console);
     var conductor =
         new Conductor(
             size.workload,

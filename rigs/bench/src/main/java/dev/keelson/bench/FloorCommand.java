@@ -60,14 +60,14 @@ final class FloorCommand implements Callable<Integer> {
       FleetSize size,
       TrafficOptions traffic,
       ServerOptions options,
-      List<Integer> serverCores,
+      Cores cores,
       Console console)
       throws IOException {
     console.progress("Running the floor");
     try (var cleanup = new Cleanup(console::progress)) {
       List<String> listen = Stream.generate(LoopbackPorts::reserve).limit(options.nodes).toList();
       List<String> nodes =
-          listen.stream().map(ServerOptions.wiring(options.wires(size.seed, cleanup))).toList();
+          listen.stream().map(ServerOptions.wiring(options.wires(size.seed, cores.proxies(), cleanup))).toList();
       int processes = Math.min(LOCAL_PROCESSES, Runtime.getRuntime().availableProcessors());
       Plan plan = plan(nodes, size, traffic, processes, options.tls);
       Path folder = Files.createTempDirectory(options.folder, "keelson-floor");
@@ -81,7 +81,7 @@ final class FloorCommand implements Callable<Integer> {
                 i,
                 listen.get(i),
                 folder,
-                serverCores.isEmpty() ? null : Machine.formatCores(serverCores)));
+                cores.servers().isEmpty() ? null : Machine.formatCores(cores.servers())));
       }
       for (int i = 0; i < processes; i++) {
         started.add(Floor.startWorkstations(plan, i));

@@ -50,28 +50,29 @@ record Site(
   }
 
   /** Confines this process and its workers to the first cores, and returns the rest. */
-  static List<Integer> setAsideCores(ServerOptions options, Console console)
+  static Cores setAsideCores(ServerOptions options, Console console)
       throws InterruptedException {
     List<Integer> cores = Machine.cores();
-    int split = cores.size() - options.serverCores(cores.size());
-    if (split < cores.size() && !Machine.pinSelf(cores.subList(0, split))) {
+    int firstServer = cores.size() - options.serverCores(cores.size());
+    int firstProxy = firstServer - options.proxyCores(cores.size());
+    if (firstProxy < cores.size() && !Machine.pinSelf(cores.subList(0, firstProxy))) {
       console.progress("There is no taskset, so servers and workstations share all cores");
-      split = cores.size();
+      return Cores.SHARED;
     }
-    return cores.subList(split, cores.size());
+    return new Cores(cores.subList(firstServer, cores.size()), cores.subList(firstProxy, firstServer));
   }
 
-  /** Starts servers on these cores, or on any if there are none. */
+  /** Starts servers, and their proxies if they need any. */
   static Site start(
       Store store,
       ServerOptions options,
-      List<Integer> serverCores,
-      long seed,
+      Cores cores, long seed,
       boolean prefetch,
       Console console,
       Cleanup cleanup)
       throws IOException, InterruptedException {
-    Optional<Wires> wires = options.wires(seed, cleanup);
+    List<Integer> serverCores = cores.servers();
+Optional<Wires> wires = options.wires(seed, cores.proxies(), cleanup);
     ServerSpec spec = options.spec(serverCores, wires);
 
     Path folder = Files.createTempDirectory(options.folder, "keelson-bench");

@@ -24,6 +24,8 @@ final class WorkerOptions {
   /** Caches of records get more heap around them. */
   private static final double TYPED_MEMORY_SHARE = 0.2;
 
+ private static final int FILLED_AT_ONCE = 16;
+
   @Option(
       names = "--processes",
       paramLabel = "N",
@@ -104,9 +106,13 @@ final class WorkerOptions {
         : Require.within("--processes", processes, 1, 100_000);
   }
 
-  /** Starts the fleet and fills its caches. Returns how fast they filled, in megabytes a second. */
+  /**
+   * Starts the fleet and fills its caches. Returns how fast they filled, in megabytes a second.
+   *
+   * @param delayed whether the links have an added delay, which filling more at once hides
+   */
   double start(
-      Fleet fleet, Endpoint endpoint, Roster roster, Caches caches, int cores, Console console)
+      Fleet fleet, Endpoint endpoint, Roster roster, Caches caches, int cores, boolean delayed, Console console)
       throws IOException {
     List<Assignment> assignments = roster.assign(processes(cores), caches);
     console.progressf(
@@ -114,7 +120,7 @@ final class WorkerOptions {
         roster.workstations().size(), assignments.size(), caches.bytes() / (double) (1 << 20));
     fleet.start(endpoint, assignments, cores, jvmArguments);
     long before = System.nanoTime();
-    double megabytes = fleet.warm() / 1e6;
+    double megabytes = fleet.warm(delayed ? 4 * FILLED_AT_ONCE : FILLED_AT_ONCE) / 1e6;
     double seconds = (System.nanoTime() - before) / 1e9;
     console.progressf(
         "  filled them with %,.0f MB in %.1f s (%,.0f MB/s)",

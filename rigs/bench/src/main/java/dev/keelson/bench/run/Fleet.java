@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This machine's worker processes. */
 public final class Fleet implements AutoCloseable {
-  private static final int WARMING_THREADS = 16;
+  
 
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Path ledger;
@@ -91,9 +91,7 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  /** Fills the caches, and returns the bytes of the objects fetched. */
-  public long warm() throws IOException {
-    send(Math.ceilDiv(WARMING_THREADS, workers.size()));
+  /** Fills the caches, so many at a time, and returns the bytes of the objects fetched. */ public long warm(int atOnce) throws IOException { send(Math.ceilDiv(atOnce, workers.size()));
     return receive(Long.class).stream().mapToLong(bytes -> bytes).sum();
   }
 

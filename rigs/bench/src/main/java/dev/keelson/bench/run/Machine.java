@@ -49,9 +49,24 @@ public final class Machine {
 
   /** Pins this process, and so those that it starts later. Returns false without taskset. */
   public static boolean pinSelf(List<Integer> cores) throws InterruptedException {
-    String pid = Long.toString(ProcessHandle.current().pid());
+    return taskset("-apc", formatCores(cores), Long.toString(ProcessHandle.current().pid()));
+  }
+
+  /** Pins the calling platform thread alone. */
+  public static void pinThread(int core) {
     try {
-      return new ProcessBuilder("taskset", "-a", "-p", "-c", formatCores(cores), pid)
+      Path thread = Files.readSymbolicLink(PROC.resolve("thread-self")).getFileName();
+      if (!taskset("-pc", Integer.toString(core), String.valueOf(thread))) {
+        throw new IOException("taskset failed");
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("Could not pin a thread to core " + core, e);
+    }
+  }
+
+  private static boolean taskset(String options, String cores, String id) throws InterruptedException {
+    try {
+      return new ProcessBuilder("taskset", options, cores, id)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
               .redirectError(ProcessBuilder.Redirect.DISCARD)
               .start()

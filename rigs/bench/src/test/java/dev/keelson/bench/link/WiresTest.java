@@ -1,5 +1,6 @@
 package dev.keelson.bench.link;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,7 +19,7 @@ class WiresTest {
   void unevenDelaysKeepTheOrderAndTheEndComesLast() throws IOException {
     byte[] sent = new byte[2000];
     new SplittableRandom(1).nextBytes(sent);
-    try (var wires = new Wires(new Wires.Shape(1, 0, true, 1), 1);
+    try (var wires = new Wires(new Wires.Shape(1, 0, true, 1), List.of());
         var server = new ServerSocket(0, 0, LOOPBACK)) {
       String proxy = wires.proxy("127.0.0.1:" + server.getLocalPort());
       try (var caller = new Socket(LOOPBACK, URI.create("//" + proxy).getPort())) {
@@ -36,7 +37,7 @@ class WiresTest {
 
   @Test
   void theBareRoundTripCrossesTheDelay() throws InterruptedException {
-    try (var wires = new Wires(new Wires.Shape(20, 0, false, 1), 1)) {
+    try (var wires = new Wires(new Wires.Shape(20, 0, false, 1), List.of(() -> {}))) {
       var _ = wires.proxy("127.0.0.1:1");
       try (LinkMeter meter = wires.meter()) {
         LinkUse use = meter.take();
