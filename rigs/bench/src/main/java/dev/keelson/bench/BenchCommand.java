@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.features.FeaturesCommand;
 import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.keelson.KeelsonStore;
@@ -24,7 +25,6 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Store;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -117,8 +117,7 @@ final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     return cluster.isGiven()
         ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
-        : Site.start(
-            store, serverOptions, cores, size.seed, workers.prefetch, console, cleanup);
+        : Site.start(store, serverOptions, cores, size.seed, workers.prefetch, console, cleanup);
   }
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
@@ -159,11 +158,21 @@ final class BenchCommand implements Callable<Integer> {
     Driver driver = cleanup.add(store.open(site.endpoint(), ship));
     found.ifPresent(
         _ -> console.progressf("Using the ship of seed %d that the cluster holds", size.seed));
+    // Building indexes takes round trips in sequence, and so minutes on a slow network.
+    site.wires().ifPresent(wires -> wires.setDelaying(ship.layout() != Layout.INDEXED));
     double loadRate = found.isPresent() ? 0 : LoadCommand.load(driver, ship, Slice.WHOLE, console);
+    site.wires().ifPresent(wires -> wires.setDelaying(true));
 
     Fleet fleet = cleanup.add(new Fleet());
     double fillRate =
-        workers.start(fleet, site.endpoint(), roster, caches, site.workerCores(), serverOptions.roundTripMillis > 0, console);
+        workers.start(
+            fleet,
+            site.endpoint(),
+            roster,
+            caches,
+            site.workerCores(),
+            serverOptions.roundTripMillis > 0,
+            console);
     var conductor =
         new Conductor(
             size.workload,

@@ -57,17 +57,15 @@ final class FloorCommand implements Callable<Integer> {
 
   /** Runs all of the floor on this machine, placed and wired as the servers would be. */
   static Outcome runHere(
-      FleetSize size,
-      TrafficOptions traffic,
-      ServerOptions options,
-      Cores cores,
-      Console console)
+      FleetSize size, TrafficOptions traffic, ServerOptions options, Cores cores, Console console)
       throws IOException {
     console.progress("Running the floor");
     try (var cleanup = new Cleanup(console::progress)) {
       List<String> listen = Stream.generate(LoopbackPorts::reserve).limit(options.nodes).toList();
       List<String> nodes =
-          listen.stream().map(ServerOptions.wiring(options.wires(size.seed, cores.proxies(), cleanup))).toList();
+          listen.stream()
+              .map(ServerOptions.wiring(options.wires(size.seed, cores.proxies(), cleanup)))
+              .toList();
       int processes = Math.min(LOCAL_PROCESSES, Runtime.getRuntime().availableProcessors());
       Plan plan = plan(nodes, size, traffic, processes, options.tls);
       Path folder = Files.createTempDirectory(options.folder, "keelson-floor");

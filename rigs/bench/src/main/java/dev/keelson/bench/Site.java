@@ -25,8 +25,7 @@ import java.util.Optional;
 record Site(
     Servers servers,
     Endpoint endpoint,
-    ServerMeter meter,
-    int started,
+    ServerMeter meter, Optional<Wires> wires, int started,
     int serverCores,
     int workerCores) {
 
@@ -43,15 +42,14 @@ record Site(
     return new Site(
         servers,
         endpoint,
-        new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))),
+        new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))), Optional.empty(),
         0,
         0,
         Runtime.getRuntime().availableProcessors());
   }
 
   /** Confines this process and its workers to the first cores, and returns the rest. */
-  static Cores setAsideCores(ServerOptions options, Console console)
-      throws InterruptedException {
+  static Cores setAsideCores(ServerOptions options, Console console) throws InterruptedException {
     List<Integer> cores = Machine.cores();
     int firstServer = cores.size() - options.serverCores(cores.size());
     int firstProxy = firstServer - options.proxyCores(cores.size());
@@ -59,20 +57,22 @@ record Site(
       console.progress("There is no taskset, so servers and workstations share all cores");
       return Cores.SHARED;
     }
-    return new Cores(cores.subList(firstServer, cores.size()), cores.subList(firstProxy, firstServer));
+    return new Cores(
+        cores.subList(firstServer, cores.size()), cores.subList(firstProxy, firstServer));
   }
 
   /** Starts servers, and their proxies if they need any. */
   static Site start(
       Store store,
       ServerOptions options,
-      Cores cores, long seed,
+      Cores cores,
+      long seed,
       boolean prefetch,
       Console console,
       Cleanup cleanup)
       throws IOException, InterruptedException {
     List<Integer> serverCores = cores.servers();
-Optional<Wires> wires = options.wires(seed, cores.proxies(), cleanup);
+    Optional<Wires> wires = options.wires(seed, cores.proxies(), cleanup);
     ServerSpec spec = options.spec(serverCores, wires);
 
     Path folder = Files.createTempDirectory(options.folder, "keelson-bench");
@@ -90,7 +90,7 @@ Optional<Wires> wires = options.wires(seed, cores.proxies(), cleanup);
         servers,
         new Endpoint(store.name(), servers.addresses(), credentials, spec.connections(), prefetch),
         new ServerMeter(
-            servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))),
+            servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))), wires,
         spec.nodes(),
         serverCores.size(),
         Runtime.getRuntime().availableProcessors());

@@ -75,7 +75,13 @@ final class SliceRun {
     Fleet fleet = cleanup.add(new Fleet());
     double fillRate =
         workers.start(
-            fleet, endpoint, roster, caches, Runtime.getRuntime().availableProcessors(), false, console);
+            fleet,
+            endpoint,
+            roster,
+            caches,
+            Runtime.getRuntime().availableProcessors(),
+            false,
+            console);
     var conductor =
         new Conductor(
             size.workload,

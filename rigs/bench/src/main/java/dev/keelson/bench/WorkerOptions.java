@@ -24,7 +24,7 @@ final class WorkerOptions {
   /** Caches of records get more heap around them. */
   private static final double TYPED_MEMORY_SHARE = 0.2;
 
- private static final int FILLED_AT_ONCE = 16;
+  private static final int FILLED_AT_ONCE = 16;
 
   @Option(
       names = "--processes",
@@ -112,7 +112,13 @@ final class WorkerOptions {
    * @param delayed whether the links have an added delay, which filling more at once hides
    */
   double start(
-      Fleet fleet, Endpoint endpoint, Roster roster, Caches caches, int cores, boolean delayed, Console console)
+      Fleet fleet,
+      Endpoint endpoint,
+      Roster roster,
+      Caches caches,
+      int cores,
+      boolean delayed,
+      Console console)
       throws IOException {
     List<Assignment> assignments = roster.assign(processes(cores), caches);
     console.progressf(

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This machine's worker processes. */
 public final class Fleet implements AutoCloseable {
-  
 
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Path ledger;
@@ -91,7 +90,9 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  /** Fills the caches, so many at a time, and returns the bytes of the objects fetched. */ public long warm(int atOnce) throws IOException { send(Math.ceilDiv(atOnce, workers.size()));
+  /** Fills the caches, so many at a time, and returns the bytes of the objects fetched. */
+  public long warm(int atOnce) throws IOException {
+    send(Math.ceilDiv(atOnce, workers.size()));
     return receive(Long.class).stream().mapToLong(bytes -> bytes).sum();
   }
 

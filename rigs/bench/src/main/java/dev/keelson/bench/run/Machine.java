@@ -64,7 +64,8 @@ public final class Machine {
     }
   }
 
-  private static boolean taskset(String options, String cores, String id) throws InterruptedException {
+  private static boolean taskset(String options, String cores, String id)
+      throws InterruptedException {
     try {
       return new ProcessBuilder("taskset", options, cores, id)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
