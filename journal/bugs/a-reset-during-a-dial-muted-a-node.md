@@ -48,4 +48,5 @@ The disk's jobs run on `Worker`, which halts.
 
 **Cost.** A bug that used to cost one job now costs a restart. The peers' runner wakes every 25 ms, and a second dial follows the first by 100 to 125 ms, not 100.
 
-**Tests.** `PeerLinksTest.aResetJustAsADialIsAnsweredDoesNotEndTheDialing`, `BackgroundTest`, `HaltTest.aSiteNodeExitsWhenAThreadDies` and `ArchitectureTest.noServerStartsWorkWhoseFailureCouldGoUnnoticed`.
+**Tests.** `PeerLinksTest.aConnectionThatEndsJustAsADialIsAnsweredDoesNotEndTheDialing`, `BackgroundTest`, `HaltTest.aSiteNodeExitsWhenAThreadDies` and `ArchitectureTest.noServerStartsWorkWhoseFailureCouldGoUnnoticed`.
+The first version of the first test sent a reset, and passed on the old code too: a failed read ends a connection at once. It takes an orderly end, which Netty reports in a later task.

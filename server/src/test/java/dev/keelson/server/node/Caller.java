@@ -123,11 +123,6 @@ final class Caller implements AutoCloseable {
     write(head.getBytes(StandardCharsets.UTF_8));
   }
 
-  void reset() throws IOException {
-    socket.setSoLinger(true, 0);
-    socket.close();
-  }
-
   @Override
   public void close() throws IOException {
     socket.close();

@@ -59,13 +59,15 @@ class DeadLinksTest {
   @ValueSource(booleans = {false, true})
   void aConnectionThatSwallowsItsBytesIsReplacedAndTheOtherLaneIsKept(boolean bulk)
       throws Exception {
+    List<Cable.Strand> other = lane(!bulk);
+    assertThat(lane(bulk)).isNotEmpty();
     lane(bulk).forEach(strand -> strand.isDead = true);
     PeerMessage message = bulk ? piece(10) : new AskPresent(1);
 
     one.keepSending(2, message);
 
     assertThat(two.messages.take().message()).isInstanceOf(message.getClass());
-    assertThat(lane(!bulk)).hasSize(2);
+    assertThat(lane(!bulk)).isEqualTo(other);
   }
 
   @Test

@@ -182,9 +182,9 @@ class PeerLinksTest {
     }
   }
 
-  /** The node's thread is held, so that it finds the reset and the answer in one poll. */
+  /** The node's thread is held, so that it finds the end and the answer in one poll. */
   @Test
-  void aResetJustAsADialIsAnsweredDoesNotEndTheDialing() throws Exception {
+  void aConnectionThatEndsJustAsADialIsAnsweredDoesNotEndTheDialing() throws Exception {
     try (ServerSocket port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       port.setSoTimeout(30_000);
       Hello.Peer nine = new Hello.Peer(9, "127.0.0.1:" + port.getLocalPort(), false, 1);
@@ -199,7 +199,7 @@ class PeerLinksTest {
         for (int turn = 0; turn < 2; turn++) { // The acceptor has then handed the answer on.
           new Caller(one).greet(new Hello.Namesake(9, 0, 1)).close();
         }
-        accepted.reset();
+        accepted.close();
         held.release();
         assertThat(one.linksDown.take()).isEqualTo(9);
       }
