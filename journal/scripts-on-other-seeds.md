@@ -70,4 +70,4 @@ They acknowledged 1.3 million transactions, lost no commit and gave no wrong ans
 
 **Seed 61002 failed with `HISTORY_LOST`.** After `small-disks`, the history began after commit 63,782, where the checker allows 63,466, by which the cargo had been deleted. That is about half a second of commits.
 The cargo had filled the history's share, so dropping was due. `Retention` drops whole spans, and the one with the last deletions most likely held those 316 commits too. That is by reading: the span was gone.
-The promise says when history may go, and not how much. But the checker cannot see where a span ends, and any margin would be a new excuse. So it is unchanged, the seed was not run again, and this is **open**.
+The promise says when history may go, and not how much. But the checker cannot see where a span ends, and any margin would be a new excuse. So it is unchanged, the seed was not run again, and this stayed open until [the cause was found](bugs/a-mass-deletion-took-later-history-with-it.md).

@@ -244,6 +244,9 @@ public final class History {
 
   public void add(long id, long number, boolean deleted, byte[] value) {
     generation.add(id, number, deleted, value);
+    if (deleted) {
+      current.noteDeleted(Ids.page(id), Ids.bit(id));
+    }
   }
 
   public Generation generation() {

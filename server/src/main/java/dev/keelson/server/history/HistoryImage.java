@@ -56,10 +56,18 @@ public record HistoryImage(
       long closedMillis,
       List<Coverage> coverage,
       List<HistoryFile.Image> files,
-      @Since(FormatVersion.V0_5) FileSet.Listing listing) {
+      @Since(FormatVersion.V0_5) FileSet.Listing listing,
+      @Since(value = FormatVersion.V0_7, droppable = true) long deletedBytes) {
     SpanImage with(List<HistoryFile.Image> written) {
       return new SpanImage(
-          first, last, openedMillis, closedMillis, coverage, written, FileSet.Listing.NONE);
+          first,
+          last,
+          openedMillis,
+          closedMillis,
+          coverage,
+          written,
+          FileSet.Listing.NONE,
+          deletedBytes);
     }
   }
 

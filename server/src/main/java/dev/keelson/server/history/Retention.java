@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * and says how far the horizon should rise for this node's time and share of the disk.
  *
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
- * quarter of what may be kept, and the oldest is dropped whole. A pinned span is not joined: it
- * costs one store snapshot and usually one file, until an {@link Archive} replaces it.
+ * quarter of what may be kept, and the oldest is dropped whole. What a span deleted counts, since
+ * its store snapshot holds that. A pinned span is not joined: it costs one store snapshot and
+ * usually one file, until an {@link Archive} replaces it.
  *
  * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. It gives
  * notice first, so that the horizon rises before the last replica drops a commit. What another
@@ -73,6 +74,7 @@ final class Retention {
   private final History history;
   private final List<Span> spans;
 
+  private final DeletionWeigher weigher;
   private final long startMicros;
   private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
@@ -93,6 +95,7 @@ final class Retention {
     this.context = context;
     this.history = history;
     spans = history.spans;
+    weigher = new DeletionWeigher(context, history);
     startMicros = context.now();
     pinned = new PinnedParts(history, new long[0]);
   }
@@ -123,6 +126,7 @@ final class Retention {
     if (!space.isFull()) {
       leastOwnSpare.add(context.now(), ownSpareBytes());
     }
+    weigher.tick(budget.shareBytes() / PARTS);
     join(budget);
     store.chargeFrom(oldestCharged());
     store.setClearable(!space.isShort() || !holdsOnly(pins.baselines()));
@@ -141,7 +145,7 @@ final class Retention {
             .toList();
     long fileBytes = parts.stream().mapToLong(Part::chargedBytes).sum();
     // What a drop frees of these shows only afterwards, so they cost one part at a time.
-    long snapshotBytes = context.now() >= nextDropMicros ? budget.snapshotBytes() : 0;
+    long snapshotBytes = isSettledAt(horizon) ? budget.snapshotBytes() : 0;
     Wish wish = new Wish(horizon, 0);
     for (Part part : parts) {
       long ageMillis = history.nowMillis() - part.closedMillis;
@@ -155,6 +159,13 @@ final class Retention {
       snapshotBytes = 0;
     }
     return wish;
+  }
+
+  /** Whether the budget no longer counts any span that a horizon has passed. */
+  private boolean isSettledAt(long horizon) {
+    return context.now() >= nextDropMicros
+        && closed().stream()
+            .noneMatch(span -> span.lastCommit() <= horizon && !pinned.spans.contains(span));
   }
 
   /** The horizon that would pass all that has gone for room, or is about to. */
@@ -460,7 +471,9 @@ final class Retention {
           && !next.isDamaged()
           && !apart.contains(span)
           && !apart.contains(next)
-          && span.fileBytes() + next.fileBytes() <= budget.shareBytes() / PARTS
+          && span.isWeighed()
+          && next.isWeighed()
+          && span.weightBytes() + next.weightBytes() <= budget.shareBytes() / PARTS
           && next.closedMillis - span.openedMillis <= budget.keepMillis() / PARTS) {
         span.absorb(spans.remove(i + 1));
       } else {

@@ -10,6 +10,8 @@ import dev.keelson.server.history.files.RefCount;
 import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.StoredObjects;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +41,14 @@ final class Span {
   @Nullable Generation generation;
 
   final FileSet files = new FileSet(List.of());
+
+  /** What the objects that it deleted take in its store snapshot. See {@link DeletionWeigher}. */
+  long deletedBytes;
+
+  /** By page, the deleted slots that have yet to be counted there. */
+  Long2LongMap unweighed = new Long2LongOpenHashMap();
+
+  boolean isBeingWeighed;
 
   /** Whether the files hold all its versions. */
   boolean saved;
@@ -84,6 +94,7 @@ final class Span {
       span.through.put(coverage.shard(), coverage.through());
     }
     files.forEach(span.files::add);
+    span.deletedBytes = image.deletedBytes();
     span.saved = true;
     return span;
   }
@@ -107,7 +118,14 @@ final class Span {
             .mapToObj(shard -> new Coverage(shard, from.get(shard), ends.get(shard)))
             .toList();
     return new SpanImage(
-        first, last, openedMillis, closedMillis, coverage, files.images(), files.listing());
+        first,
+        last,
+        openedMillis,
+        closedMillis,
+        coverage,
+        files.images(),
+        files.listing(),
+        deletedBytes);
   }
 
   /** Frees its generation. From now on it covers only what is on disk. */
@@ -180,6 +198,25 @@ final class Span {
     return files.bytes();
   }
 
+  /** About what dropping it frees, and so how much history goes at once. */
+  long weightBytes() {
+    return fileBytes() + deletedBytes;
+  }
+
+  boolean isWeighed() {
+    return unweighed.isEmpty() && !isBeingWeighed;
+  }
+
+  void noteDeleted(long page, long slots) {
+    unweighed.put(page, unweighed.get(page) | slots);
+  }
+
+  Long2LongMap takeUnweighed() {
+    Long2LongMap taken = unweighed;
+    unweighed = new Long2LongOpenHashMap();
+    return taken;
+  }
+
   /** A shard that arrived later begins at a commit that had not been made when the span opened. */
   Stretch stretch(int shard) {
     long reachedMillis = from.get(shard) <= from.get(CommitLog.SHARD) ? openedMillis : closedMillis;
@@ -234,6 +271,7 @@ final class Span {
       }
     }
     files.absorb(next.files);
+    deletedBytes += next.deletedBytes;
     last = next.last;
     onReserve &= next.onReserve;
     closedMillis = next.closedMillis;

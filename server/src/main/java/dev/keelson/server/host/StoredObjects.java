@@ -34,6 +34,11 @@ public interface StoredObjects {
         lookup);
   }
 
+  /** About what these slots of a page take. It reads no value, and gives 0 if it cannot tell. */
+  default long bytesOf(long page, long slots) {
+    return 0;
+  }
+
   /**
    * Shows each lookup the slots that it misses, or has it give up if that would mean waiting. It
    * may be called after {@link #release} too.

@@ -44,9 +44,10 @@ class StoppedShardsTest {
                 1,
                 List.of(new Coverage(0, wholeThrough, 50)),
                 List.of(),
-                FileSet.Listing.NONE),
+                FileSet.Listing.NONE,
+                0),
             new SpanImage(
-                2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of(), FileSet.Listing.NONE));
+                2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of(), FileSet.Listing.NONE, 0));
     var past = new ShardImage(0, 0, new long[0], List.of(), List.of());
     HistoryStore files =
         new HistoryStore() {
@@ -91,7 +92,7 @@ class StoppedShardsTest {
     var copied = HistoryFileWriter.write(files, 9, each -> each.visit(7, 30, new byte[1], 0, 1));
     var span =
         new SpanImage(
-            1, 1, 0, 1, List.of(new Coverage(0, 50, 60)), List.of(copied), FileSet.Listing.NONE);
+            1, 1, 0, 1, List.of(new Coverage(0, 50, 60)), List.of(copied), FileSet.Listing.NONE, 0);
     var past = new ShardImage(0, 0, new long[] {1, 50}, List.of(), List.of());
     StoredObjects store =
         new StoredObjects() {

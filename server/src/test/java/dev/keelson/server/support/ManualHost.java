@@ -11,6 +11,7 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ public final class ManualHost implements Host {
   public long wallAheadMillis;
   public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
+  public IntToLongFunction storedBytes = _ -> 0;
   public Consumer<PeerMessage> peers =
       _ -> {
         throw new AssertionError();
@@ -92,7 +94,7 @@ public final class ManualHost implements Host {
 
   @Override
   public long storedBytes(int shard) {
-    return 0;
+    return storedBytes.applyAsLong(shard);
   }
 
   @Override

@@ -56,6 +56,12 @@ public final class StoreOnDisk implements Closeable {
         .value();
   }
 
+  /** Gives the history this share of a disk with room to spare. */
+  public void setShare(long bytes) {
+    long totalBytes = bytes * 100 / HistoryLimits.DEFAULT.diskPercent();
+    history.adjust(new Space(0, 1L << 40, 1L << 40), totalBytes, 0, 0);
+  }
+
   public byte[] state() {
     return store.state();
   }

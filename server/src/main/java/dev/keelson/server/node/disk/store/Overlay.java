@@ -90,6 +90,23 @@ final class Overlay {
     }
   }
 
+  /** What these slots of a page take, if the objects of a block are of one size. */
+  static long bytesOf(List<Run> newestFirst, long page, long slots) {
+    int inExtent = Run.pageInExtent(Ids.of(page, 0));
+    long bytes = 0;
+    for (int i = 0; i < newestFirst.size() && slots != 0; i++) {
+      RunIndex index = newestFirst.get(i).indexOf(inExtent);
+      for (int block = index.firstBlockFrom(inExtent);
+          block < index.blocks() && index.page(block) == inExtent;
+          block++) {
+        long mask = index.mask(block);
+        bytes += (long) index.length(block) * Long.bitCount(mask & slots) / Long.bitCount(mask);
+        slots &= ~mask;
+      }
+    }
+    return bytes;
+  }
+
   /** Whether reading a page would take a block that is known to be damaged. */
   static boolean showsDamage(List<Run> newestFirst, long page) {
     int inExtent = Run.pageInExtent(Ids.of(page, 0));

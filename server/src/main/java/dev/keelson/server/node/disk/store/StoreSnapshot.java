@@ -132,6 +132,11 @@ public final class StoreSnapshot implements StoredObjects {
     }
   }
 
+  @Override
+  public long bytesOf(long page, long slots) {
+    return Overlay.bytesOf(runsToRead(Run.extentOf(Ids.of(page, 0)), _ -> true), page, slots);
+  }
+
   /** Returns only if a merge has closed a table under the read. It reports any damage. */
   private void throwUnlessMerged(RuntimeException failure, long changesBefore) {
     if (failure.getCause() instanceof ClosedChannelException

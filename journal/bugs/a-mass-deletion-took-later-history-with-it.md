@@ -1,0 +1,33 @@
+# A mass deletion took later history with it
+
+**Found by** torture seed 61002, whose history began 316 commits after the last deletion of its cargo. The checker allows it to begin no later than that deletion. The run's folder and options were not kept.
+
+**What was lost.** No commit and no current data: only the ability to read and undo those commits, and the deletions before them.
+
+**Cause.** The history is dropped a span at a time, and a span is meant to hold a quarter of the share at most. Its size was taken to be that of its files. But a deletion adds 20 bytes to a file, while the span's store snapshot keeps the whole object. So:
+
+1. Deletions never made a checkpoint due. One span took all of them, and every commit until something else did.
+2. Spans of deletions looked tiny, and were joined with each other and with what followed, for up to a quarter of `history_days`.
+
+Once the deleted objects exceeded the share, that one span had to go, and the history fell from over its share to almost nothing. With the defaults it could take 42 hours of later commits along.
+
+3. A second way, found by reading: the horizon can rise between a node's collection and its report. The report then left out the span that the horizon had passed, but still counted its store snapshot, and so asked for the next span too.
+
+Which of these struck seed 61002 cannot be told without its folder. Each gives exactly its symptom in `MassDeletionTest`.
+
+**Why it hid.** The simulation's disks charge nothing for store snapshots. In the torture run the cargo on one node is close to the share, and exceeds it only with some placements.
+
+**Fix.** `DeletionWeigher` looks up in the store's indexes what a span's deletions take, on a history thread. That counts when spans are joined, and a checkpoint is due at an eighth of the share. A store that is smaller than a quarter of the share is not looked at.
+A report counts no store snapshots while a span that the horizon has passed is still there. The checker is unchanged.
+
+| option | why not |
+|---|---|
+| A margin in the checker | It would have excused 42 hours |
+| Weigh spans by the store's tally of replaced bytes | A large object that is edited in each span would keep all of them apart, though joining them frees its copies. It also comes too late to cut a span |
+| Keep a heavy span past the share | Breaks `history_disk_percent` |
+| Rewrite the span's newer commits as a patch | Exact, but copies up to a share of data, and needs the size of each commit |
+
+**What remains.** A span ends at the next checkpoint, so a deletion that alone exceeds the share takes along the commits of the next tenths of a second, or of the checkpoint under way.
+Large values that are overwritten with small ones are not weighed. The weights are stored from cluster version 0.7.0 on.
+
+**Tests.** `MassDeletionTest`, on a real store. All five cases failed before.
