@@ -37,6 +37,10 @@ public enum FaultKind {
   /** A node restarts from an old copy of its disk. */
   ROLL_BACK(Target.DISK),
   CORRUPT(Target.DISK),
+  /** For some seconds a node cannot read its disk, perhaps as it starts. */
+  READ_ERRORS(Target.NODE),
+  /** One of a node's history files cannot be read, until the node has replaced it. */
+  BAD_SECTOR(Target.ALONE),
   FULL_DISK(Target.NODE),
   /** A minority's disks are small and fill up. After deletions, another node is killed. */
   SMALL_DISKS(Target.ALONE),
@@ -102,7 +106,7 @@ public enum FaultKind {
   boolean takesNodeAway() {
     return switch (this) {
       case KILL, RESTART, KILL_ALL, PAUSE, HUNG_DISK, BACKUP, REPLACE_DISKS, SMALL_DISKS -> true;
-      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK, UPGRADE -> true;
+      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK, UPGRADE, BAD_SECTOR -> true;
       default -> mayLoseDisk();
     };
   }

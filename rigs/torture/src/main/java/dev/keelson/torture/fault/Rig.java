@@ -65,6 +65,7 @@ public final class Rig implements AutoCloseable {
     this.replication = replication;
     clocks = new Clocks(folder.resolve("clocks"), clock);
     List<String> jvmOptions = new ArrayList<>(clocks.jvmOptions());
+    jvmOptions.add(UnreadableDisk.jvmOption(folder));
     jvmOptions.add(Slowdown.jvmOption(folder.resolve("cluster")));
     LocalCluster.Spec spec = LocalCluster.Spec.of(founders);
     cluster =
@@ -170,9 +171,7 @@ public final class Rig implements AutoCloseable {
   List<String> complaints() {
     List<PollAnswer> answers = new ArrayList<>();
     for (int node : members) {
-      if (!cluster.isRunning(node)) {
-        throw new StuckException("Node " + node + " died unasked; see " + cluster.logFile(node));
-      }
+      checkRunning(node);
       status(node)
           .ifPresent(given -> answers.add(new PollAnswer.Given(cluster.address(node), given)));
     }
@@ -180,6 +179,12 @@ public final class Rig implements AutoCloseable {
     boolean isWhole =
         health.settled() && health.activity().isEmpty() && health.nodes().size() == members.size();
     return isWhole ? List.of() : List.of(health.headline(), health.summary());
+  }
+
+  void checkRunning(int node) {
+    if (!cluster.isRunning(node)) {
+      throw new StuckException("Node " + node + " died unasked; see " + cluster.logFile(node));
+    }
   }
 
   /** Repeats a command, as an operator would while another fault holds the cluster up. */
@@ -198,11 +203,16 @@ public final class Rig implements AutoCloseable {
 
   /** Waits until there is nothing to complain of. */
   static void await(String goal, Supplier<List<String>> complaints) throws InterruptedException {
+    await(goal, PATIENCE, complaints);
+  }
+
+  static void await(String goal, Duration patience, Supplier<List<String>> complaints)
+      throws InterruptedException {
     long start = System.nanoTime();
     for (List<String> open = complaints.get(); !open.isEmpty(); open = complaints.get()) {
       Thread.sleep(50);
-      if (System.nanoTime() - start > PATIENCE.toNanos()) {
-        throw new StuckException("Waited " + PATIENCE.toSeconds() + " s for " + goal + ": " + open);
+      if (System.nanoTime() - start > patience.toNanos()) {
+        throw new StuckException("Waited " + patience.toSeconds() + " s for " + goal + ": " + open);
       }
     }
   }

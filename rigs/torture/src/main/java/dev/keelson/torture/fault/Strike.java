@@ -109,6 +109,8 @@ final class Strike {
       case WIPE -> wipe(victim);
       case ROLL_BACK -> rollBack();
       case CORRUPT -> corrupt();
+      case READ_ERRORS -> failReads();
+      case BAD_SECTOR -> spoilHistoryFile();
       case FULL_DISK -> fillDisks();
       case REPLACE_DISKS -> replaceDisks();
       case SMALL_DISKS -> overfillSmallDisks();
@@ -288,6 +290,27 @@ final class Strike {
     }
     notes.add(cluster.isRunning(victim) ? "ran" : "refused");
     wipe(victim);
+  }
+
+  private void failReads() throws IOException, InterruptedException {
+    try (UnreadableDisk disk = new UnreadableDisk(rig, victim)) {
+      disk.spoilAll();
+      takesNodeAway = choose("as it starts");
+      if (takesNodeAway) {
+        crash(victim);
+      }
+      Thread.sleep(3000 + shortWhile());
+      if (!takesNodeAway) {
+        notes.add(disk.failures());
+      }
+    }
+  }
+
+  private void spoilHistoryFile() throws IOException, InterruptedException {
+    try (UnreadableDisk disk = new UnreadableDisk(rig, victim)) {
+      notes.add(disk.awaitRepairOfHistory(random));
+      notes.add(disk.failures());
+    }
   }
 
   private void fillDisks() throws IOException, InterruptedException {
