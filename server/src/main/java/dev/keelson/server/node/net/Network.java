@@ -4,6 +4,7 @@ import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.BrokenBulkLinks;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HostCounter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,7 +60,7 @@ public final class Network implements AutoCloseable {
   public Network(Settings settings, Scheduler scheduler, Supplier<NodeLogic> logic) {
     this.scheduler = scheduler;
     connectionFaults = new ConnectionFaults(settings.node());
-    limit = new ConnectionLimit(heapBytes, connectionFaults);
+    limit = new ConnectionLimit(ConnectionLimit.filesOfThisProcess(), heapBytes, connectionFaults);
     node = settings.node();
     acceptor = new Acceptor(settings, connectionFaults, limit);
     for (AgentRunner runner : scheduler.peerRunners()) {
@@ -70,8 +72,8 @@ public final class Network implements AutoCloseable {
   /** Gives a gateway its share of the clients, which must be done before listening. */
   public void addGateway(AgentRunner runner, GatewayLogic gateway, int gatewayCount) {
     Traffic own = new Traffic(runner, connectionFaults);
-    int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
-    gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
+
+    gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, limit));
     runner.start(gateway);
     runner.pauseWhile(gateway::isBackedUp);
   }
@@ -95,6 +97,11 @@ public final class Network implements AutoCloseable {
           @Override
           public void serveHttp(Channel channel, Principal principal) {
             web.accept(channel, principal);
+          }
+
+          @Override
+          public boolean isResponsiveTo(int peer) {
+            return Peers.of(peer, peers).isResponsive();
           }
         });
   }
@@ -132,6 +139,20 @@ public final class Network implements AutoCloseable {
     } else {
       Peers.of(peer, peers).locate(peer, address);
     }
+  }
+
+  /** Keeps both lanes with these nodes working. The core must repeat it some times a second. */
+  public void watch(List<Integer> members) {
+    Set<Integer> nodes = Set.copyOf(members);
+    peers.forEach(group -> group.watch(nodes));
+  }
+
+  /** See {@link BrokenBulkLinks}. */
+  public List<Measure> brokenBulkLinks(List<Integer> members) {
+    return members.stream()
+        .filter(peer -> peer != node && !Peers.of(peer, peers).isBulkWorking(peer))
+        .map(BrokenBulkLinks::gaugeOf)
+        .toList();
   }
 
   /** See {@link Resends}. */
