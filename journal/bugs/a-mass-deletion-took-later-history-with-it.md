@@ -14,7 +14,7 @@ Once the deleted objects exceeded the share, that one span had to go, and the hi
 3. A second way, found by reading: the horizon can rise between a node's collection and its report. The report then left out the span that the horizon had passed, but still counted its store snapshot, and so asked for the next span too.
 
 **Evidence.** Each of the three gives that symptom in `MassDeletionTest`. Which one struck the first run cannot be told without its folder.
-Five runs of seed 61002 with only `small-disks`, on three to five nodes of 0.6.0, passed. With half as much cargo again, on four nodes, 0.6.0 failed at once in the same way, by 243 commits, and the fix passed.
+Five runs of seed 61002 with only `small-disks`, on three to five nodes of 0.6.0, passed. With half as much cargo again, on four nodes, 0.6.0 failed one run of two in the same way, by 243 commits. The fix passed two of two.
 
 **Why it hid.** The simulation's disks charge nothing for store snapshots. In the torture run the cargo on one node is close to the share, and exceeds it only with some placements.
 
