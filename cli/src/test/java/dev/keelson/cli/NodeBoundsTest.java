@@ -16,6 +16,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.node.net.Addresses;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -191,6 +192,13 @@ class NodeBoundsTest {
       assertThat(admin.sessions().workstations()).hasSizeGreaterThanOrEqualTo(112);
       assertThat(admin.pins()).as("a call that needs a session").isEmpty();
     }
+  }
+
+  /** Its kernel still acknowledges, so no timeout of TCP's could do this. */
+  @Test
+  void aClientThatSaysNothingAfterItsHelloIsDisconnected() throws Exception {
+    start();
+    assertThatThrownBy(raw()::read).isInstanceOf(EOFException.class);
   }
 
   private void start() {

@@ -69,6 +69,11 @@ public final class TortureMain implements Callable<Integer> {
       description = "First store more on each node than its history's share, about 600 MiB.")
   boolean ballast;
 
+  @Option(
+      names = "--no-epoll",
+      description = "Run the nodes on Java's own sockets, as where no native library loads.")
+  boolean noEpoll;
+
   @Mixin WorkloadOptions workload = new WorkloadOptions();
 
   @Option(
@@ -139,7 +144,13 @@ public final class TortureMain implements Callable<Integer> {
   private void torture(Path root, Path histories, HistoryFile history, List<FaultKind> kinds)
       throws IOException, InterruptedException {
     try (Rig rig =
-        new Rig(root, founders == null ? nodes : founders, nodes, replication, history.clock())) {
+        new Rig(
+            root,
+            founders == null ? nodes : founders,
+            nodes,
+            replication,
+            !noEpoll,
+            history.clock())) {
       history.add(new Event.Supervised());
       rig.start();
       if (kinds.stream().anyMatch(FaultKind::needsSite)) {

@@ -19,6 +19,14 @@ public enum FaultKind {
   ONE_WAY(Target.NODE),
   /** Two nodes lose each other and nobody else. */
   CUT_LINK(Target.NODE),
+  /** A node's connections with the others are reset again and again, also while they are dialed. */
+  RESET(Target.NODE),
+  /** The same, but only those for large messages. */
+  RESET_BULK(Target.NODE),
+  /** The connections between workstations and a gateway are reset in that way. */
+  RESET_CLIENTS(Target.NODE),
+  /** A node's connections swallow their bytes for good, as behind a firewall that forgot them. */
+  FORGET_LINKS(Target.NODE),
   /** Everything to and from a node is late. */
   DELAY(Target.NODE),
   /** A node's network, CPU or disk is slow, for long enough to be noticed. */
@@ -106,7 +114,16 @@ public enum FaultKind {
   boolean takesNodeAway() {
     return switch (this) {
       case KILL, RESTART, KILL_ALL, PAUSE, HUNG_DISK, BACKUP, REPLACE_DISKS, SMALL_DISKS -> true;
-      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK, UPGRADE, BAD_SECTOR -> true;
+      case ISOLATE,
+          SPLIT,
+          ONE_WAY,
+          CUT_LINK,
+          RESET,
+          RESET_BULK,
+          FORGET_LINKS,
+          UPGRADE,
+          BAD_SECTOR ->
+          true;
       default -> mayLoseDisk();
     };
   }

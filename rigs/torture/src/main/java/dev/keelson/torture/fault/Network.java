@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loopback proxy in front of each node. It learns from a connection's first frame who is calling,
@@ -105,6 +109,46 @@ public final class Network implements AutoCloseable {
     return rule;
   }
 
+  static boolean isBulk(Hello hello) {
+    return hello instanceof Hello.Peer peer && peer.bulk();
+  }
+
+  /**
+   * Resets the chosen connections at random moments, so that each lives for up to about {@code
+   * lifeMillis}. New ones may be struck at any step after their caller's hello.
+   */
+  void keepResetting(
+      BiPredicate<String, String> fromTo, Predicate<Hello> which, int lifeMillis, long forMillis)
+      throws InterruptedException {
+    long end = System.nanoTime() + Duration.ofMillis(forMillis).toNanos();
+    while (System.nanoTime() - end < 0) {
+      chosen(fromTo, which)
+          .filter(_ -> ThreadLocalRandom.current().nextInt(lifeMillis) < 2)
+          .forEach(Connection::reset);
+      Thread.sleep(1);
+    }
+    chosen(fromTo, which).forEach(Connection::reset);
+  }
+
+  /** The chosen connections carry no more bytes, and stay open until one side ends them. */
+  void forget(BiPredicate<String, String> fromTo, Predicate<Hello> which) {
+    chosen(fromTo, which).forEach(connection -> connection.isForgotten = true);
+  }
+
+  /** The forgotten connections that are still open. */
+  List<String> forgotten() {
+    return connections.stream()
+        .filter(connection -> connection.isForgotten)
+        .map(connection -> connection.caller + " to " + connection.callee)
+        .toList();
+  }
+
+  private Stream<Connection> chosen(BiPredicate<String, String> fromTo, Predicate<Hello> which) {
+    return connections.stream()
+        .filter(one -> one.greeting instanceof Hello hello && which.test(hello))
+        .filter(one -> fromTo.test(one.caller, one.callee));
+  }
+
   private void accept(ServerSocket proxy, String callee, int port) {
     try {
       while (true) {
@@ -137,6 +181,8 @@ public final class Network implements AutoCloseable {
     private final Socket back = new Socket();
     private final String callee;
     private volatile String caller = "";
+    private volatile @Nullable Hello greeting;
+    private volatile boolean isForgotten;
 
     /** Once bytes were dropped, none may follow them. */
     private volatile boolean damaged;
@@ -161,6 +207,7 @@ public final class Network implements AutoCloseable {
               case Hello.Peer peer -> node(peer.node());
               case Hello.Namesake namesake -> node(namesake.node());
             };
+        greeting = hello;
         Output frame = new Output();
         Wire.HELLO.writeFrame(hello, frame);
         start(() -> pump(back, front, callee, caller, new byte[0]));
@@ -176,6 +223,9 @@ public final class Network implements AutoCloseable {
       try (DelayLine out = new DelayLine(sink.getOutputStream())) {
         InputStream in = source.getInputStream();
         for (int count = first.length; count >= 0; count = read(in, buffer)) {
+          if (isForgotten) {
+            continue;
+          }
           dropping |= count > 0 && !admit(from, to, count);
           if (!dropping) {
             out.write(buffer, count, lateness(from, to));
@@ -244,6 +294,16 @@ public final class Network implements AutoCloseable {
       } catch (IOException reset) {
         return -1;
       }
+    }
+
+    void reset() {
+      try {
+        front.setSoLinger(true, 0);
+        back.setSoLinger(true, 0);
+      } catch (SocketException closed) {
+        // It has just ended by itself.
+      }
+      close();
     }
 
     void close() {

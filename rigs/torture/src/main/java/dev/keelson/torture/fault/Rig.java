@@ -59,7 +59,7 @@ public final class Rig implements AutoCloseable {
   private @Nullable LocalSite site;
 
   /** Makes a cluster of the founders in the folder, and starts nothing. */
-  public Rig(Path folder, int founders, int size, int replication, Clock clock) {
+  public Rig(Path folder, int founders, int size, int replication, boolean usesEpoll, Clock clock) {
     this.folder = folder;
     this.size = size;
     this.replication = replication;
@@ -67,6 +67,9 @@ public final class Rig implements AutoCloseable {
     List<String> jvmOptions = new ArrayList<>(clocks.jvmOptions());
     jvmOptions.add(UnreadableDisk.jvmOption(folder));
     jvmOptions.add(Slowdown.jvmOption(folder.resolve("cluster")));
+    if (!usesEpoll) {
+      jvmOptions.add("-Dio.netty.transport.noNative=true");
+    }
     LocalCluster.Spec spec = LocalCluster.Spec.of(founders);
     cluster =
         LocalCluster.create(

@@ -3,6 +3,7 @@ package dev.keelson.torture.fault;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.cli.local.LocalSite;
+import dev.keelson.protocol.Hello;
 import dev.keelson.torture.fault.Network.Effect;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
@@ -97,6 +98,10 @@ final class Strike {
       case SPLIT -> split();
       case ONE_WAY -> oneWay();
       case CUT_LINK -> cutLink();
+      case RESET -> reset(between(node::equals, Network::isNode), _ -> true);
+      case RESET_BULK -> reset(between(node::equals, Network::isNode), Network::isBulk);
+      case RESET_CLIENTS -> reset(between(node::equals, Strike::isWorkstation), _ -> true);
+      case FORGET_LINKS -> forgetLinks();
       case DELAY -> delay();
       case SLOW_NETWORK -> slowDown(Slowdown.NETWORK);
       case LOSS -> slowDown(Slowdown.LOSS);
@@ -206,6 +211,20 @@ final class Strike {
     String other = Network.node(others.get(random.nextInt(others.size())));
     notes.add("and " + other);
     cut(anyWay(node::equals, other::equals));
+  }
+
+  private void reset(BiPredicate<String, String> fromTo, Predicate<Hello> which)
+      throws InterruptedException {
+    int lifeMillis = 4 << random.nextInt(8);
+    notes.add("each within " + lifeMillis + " ms");
+    rig.network.keepResetting(fromTo, which, lifeMillis, shortWhile());
+  }
+
+  /** Nothing mends them. The nodes must find out, and dial again. */
+  private void forgetLinks() throws InterruptedException {
+    Predicate<Hello> which = choose("for large messages") ? Network::isBulk : _ -> true;
+    rig.network.forget(between(node::equals, Network::isNode), which);
+    Rig.await("the nodes to end their dead connections", rig.network::forgotten);
   }
 
   private void delay() throws InterruptedException {
