@@ -4,7 +4,7 @@
 @SuppressWarnings("module") // keelson.objects is compiled later.
 module keelson.client {
   requires transitive keelson.protocol;
-  requires static jdk.management;
+  requires static java.management;
 
   exports dev.keelson.client;
   exports dev.keelson.client.internal.heap to

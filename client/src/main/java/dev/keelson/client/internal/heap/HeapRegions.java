@@ -1,7 +1,10 @@
 package dev.keelson.client.internal.heap;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What a large array really takes. Most collectors divide the heap into regions, which an array
@@ -14,9 +17,16 @@ final class HeapRegions {
   private static final long MIB = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  private static final boolean IS_ZGC = Boolean.parseBoolean(option("UseZGC", "false"));
+  /** A program that lacks the module for asking is taken to run G1, the default. */
+  private static final boolean CAN_ASK =
+      ModuleLayer.boot().findModule("java.management").isPresent();
 
-  /** The size of a region. ZGC has two, and this is the larger. */
+  private static final String COLLECTOR =
+      CAN_ASK ? ManagementFactory.getGarbageCollectorMXBeans().getFirst().getName() : "G1";
+
+  private static final boolean IS_ZGC = COLLECTOR.startsWith("ZGC");
+
+  /** The size of a region. ZGC has two, and this is the larger. Without regions it is a word. */
   private static final long REGION = regionBytes();
 
   private HeapRegions() {}
@@ -40,21 +50,21 @@ final class HeapRegions {
   private static long regionBytes() {
     if (IS_ZGC) {
       return Math.clamp(Long.highestOneBit(HEAP_BYTES / 32), 2 * MIB, 32 * MIB);
-    } else if (Boolean.parseBoolean(option("UseShenandoahGC", "false"))) {
+    } else if (COLLECTOR.startsWith("Shenandoah")) {
       return Math.clamp(Long.highestOneBit(HEAP_BYTES / 2048), MIB / 4, 32 * MIB);
     }
-    long usual = Math.clamp(Long.highestOneBit(HEAP_BYTES / 1024 - 1), MIB, 32 * MIB);
-    // It is 0 under the serial and parallel collectors, which have no regions.
-    return Math.max(Long.BYTES, Long.parseLong(option("G1HeapRegionSize", Long.toString(usual))));
+    return COLLECTOR.startsWith("G1") ? regionOfG1() : Long.BYTES;
   }
 
-  private static String option(String name, String otherwise) {
-    try {
-      return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-          .getVMOption(name)
-          .getValue();
-    } catch (RuntimeException | LinkageError lacksOptionOrModule) {
-      return otherwise;
-    }
+  private static long regionOfG1() {
+    String options =
+        CAN_ASK ? ManagementFactory.getRuntimeMXBean().getInputArguments().toString() : "";
+    Matcher set =
+        Pattern.compile(".*g1heapregionsize=(\\d+)([km]?)")
+            .matcher(options.toLowerCase(Locale.ROOT));
+    return set.find()
+        ? Math.max(
+            MIB, Long.parseLong(set.group(1)) << (10 * List.of("", "k", "m").indexOf(set.group(2))))
+        : Math.clamp(Long.highestOneBit(HEAP_BYTES / 1024 - 1), MIB, 32 * MIB);
   }
 }

@@ -15,30 +15,34 @@ final class HeapReserve {
   private static final int PART_BYTES = 32 << 10;
 
   private static final long RESERVE_BYTES = Math.clamp(HEAP_BYTES / 16, 8 << 20, 256 << 20);
-
-  /** The first reserve is made once this much is free. Garbage counts as used. */
-  private static final long ROOM_BYTES = RESERVE_BYTES + HEAP_BYTES / 16;
-
-  /** A shortage ends only with more, since collectors keep part of the heap for themselves. */
-  private static final long AMPLE_BYTES = RESERVE_BYTES + HEAP_BYTES / 6;
+  private static final int PARTS = (int) (RESERVE_BYTES / PART_BYTES);
 
   private @Nullable SoftReference<byte[][]> reserve;
 
-  /** Whether the JVM has needed the reserve, and no room has come back since. */
+  /** Whether the JVM has needed the reserve, and has no room for another. */
   synchronized boolean isHeapFull() {
-    if (reserve != null && reserve.get() != null) {
-      return false;
+    if (reserve == null || reserve.get() == null) {
+      reserve = fill();
     }
-    Runtime heap = Runtime.getRuntime();
-    long freeBytes = HEAP_BYTES - heap.totalMemory() + heap.freeMemory();
-    if (freeBytes < (reserve == null ? ROOM_BYTES : AMPLE_BYTES)) {
-      return reserve != null;
-    }
-    reserve = new SoftReference<>(new byte[(int) (RESERVE_BYTES / PART_BYTES)][PART_BYTES]);
-    return false;
+    return reserve.get() == null;
   }
 
   synchronized void release() {
     reserve = null;
+  }
+
+  /** It is held softly while it grows, so filling it cannot exhaust the heap. */
+  private static SoftReference<byte[][]> fill() {
+    var parts = new SoftReference<>(new byte[PARTS][]);
+    for (int i = 0; i < PARTS && put(parts, i, new byte[PART_BYTES]); i++) {}
+    return parts;
+  }
+
+  private static boolean put(SoftReference<byte[][]> reserve, int index, byte[] part) {
+    byte[][] parts = reserve.get();
+    if (parts != null) {
+      parts[index] = part;
+    }
+    return parts != null;
   }
 }
