@@ -11,12 +11,10 @@ import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
-import dev.keelson.client.internal.editing.log.PortableEdits;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.client.internal.work.Alternatives;
@@ -54,7 +52,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
@@ -124,7 +121,7 @@ class AlternativesTransferTest extends RestoreFixture {
     Cluster original = cluster(1);
     makeUnportable(connect(original.options()), "trial");
     Path export = scratch.resolve("export.jsonl");
-    keelson("export", export, original.at()).succeeds();
+    keelson("export", "--without-alternative=trial", export, original.at()).succeeds();
     Cluster other = cluster(1);
     keelson("import", export, other.at()).succeeds();
     Database db = connect(other.options());
@@ -138,29 +135,23 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  void anEarlierReleasesChangeOfARootIsCarriedOverWhileTheHistoryHasWhatItReplaced()
-      throws IOException {
-    Database db = connect(cluster(1).options());
-    List<Step.Edit> stored = List.of(replacementOfAWholeBucket(db));
-    db.write(tx -> tx.setRoot("deck", tx.create(VALUE)));
-    try (Snapshot snapshot = db.snapshot()) {
-      Optional<PortableEdits> carried =
-          PortableEdits.of(snapshot, db.history(), stored, 0, value -> value);
-      assertThat(carried).isPresent();
-      Step.Edit edit = carried.orElseThrow().edits().getFirst();
-      assertThat(edit.writes()).isEmpty();
-      assertThat(edit.indexes()).anyMatch(use -> use.changed().ids().length == 1);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = KeelsonException.class)
-  void soIsOneWithoutThatHistory() throws IOException {
+  void anExportRefusesUntilEachAlternativeThatItCannotCarryIsLeftOut() throws IOException {
     Cluster original = cluster(1);
-    makeUnportable(connect(original.options()), "trial");
+    assertExportIsRefused(original, "no alternative \"one\"", "--without-alternative=one");
+    Database db = connect(original.options());
+    makeUnportable(db, "one");
+    makeUnportable(db, "two");
+    db.alternative("sound").write("create", tx -> tx.create(VALUE));
 
-    assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
-        .hasSize(1);
+    assertExportIsRefused(original, "alternative \"one\", the edit \"scrap\"");
+    assertExportIsRefused(original, "alternative \"two\"", "--without-alternative=one");
+    Cluster other = transferred(original, "--without-alternative=one", "--without-alternative=two");
+    assertThat(connect(other.options()).viewAlternative("sound").edits()).hasSize(1);
+    // Names without edits hold up no further export.
+    assertThat(connect(transferred(other).options()).alternatives())
+        .filteredOn(Alternative::isImported)
+        .extracting(Alternative::name)
+        .containsExactly("one", "two");
   }
 
   /** Each has two references, as R, and CBOR that Keelson cannot write. */
@@ -230,7 +221,7 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
+  void exportAndImportNameThoseThatAreLeftOut() throws IOException {
     Cluster cluster = cluster(1);
     Database db = connect(cluster.options());
     makeUnportable(db, "trial");
@@ -238,7 +229,8 @@ class AlternativesTransferTest extends RestoreFixture {
     merged.write("create", tx -> tx.create(VALUE));
     merged.save();
     Path export = scratch.resolve("export.jsonl");
-    for (String command : List.of("export", "import")) {
+    for (List<String> command :
+        List.of(List.of("export", "--without-alternative=trial"), List.of("import"))) {
       Run run = keelson(command, export, cluster.at());
       run.succeeds();
       assertThat(run.err()).contains("alternative \"trial\"").doesNotContain("\"merged\"");
@@ -564,15 +556,20 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void anImportedQueryOfPartOfAVeryLargeSetIsStillCheckedByItsResult() throws IOException {
+  void anExportRefusesAQueryOfPartOfAVeryLargeSet() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));
     RefSet<Pipe> pipes = createPipes(db, 11_000);
     db.alternative("trial")
         .write("widen", tx -> tx.put(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
 
-    assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
+    assertExportIsRefused(original, "\"trial\", the edit \"widen\" has a query that stopped");
+  }
+
+  private void assertExportIsRefused(Cluster cluster, String words, String... options) {
+    Path export = scratch.resolve("refused.jsonl");
+    keelson("export", List.of(options), export, cluster.at()).failsWith(words);
+    assertThat(export).doesNotExist();
   }
 
   private static RefSet<Pipe> createPipes(Keelson db, int count) {
@@ -603,7 +600,7 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  void anImportedQueryThatStoppedAmongVeryManyTiesAsksTheUser() throws IOException {
+  void anExportRefusesAQueryThatStoppedAmongVeryManyTies() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));
     Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class));
@@ -611,9 +608,7 @@ class AlternativesTransferTest extends RestoreFixture {
     db.alternative("trial")
         .write("scrap", tx -> tx.delete(stock.all(tx).findFirst().orElseThrow()));
 
-    assertThat(connect(transferred(original).options()).alternative("trial").clashes())
-        .extracting(EditingSession.Clash::type)
-        .containsExactly(EditingSession.Clash.UNVERIFIED);
+    assertExportIsRefused(original, "\"trial\", the edit \"scrap\" has a query that stopped");
   }
 
   @Test
@@ -740,9 +735,9 @@ class AlternativesTransferTest extends RestoreFixture {
         evidence);
   }
 
-  private Cluster transferred(Cluster from) throws IOException {
+  private Cluster transferred(Cluster from, String... options) throws IOException {
     Path export = Files.createTempDirectory(scratch, "export").resolve("export.jsonl");
-    keelson("export", export, from.at()).succeeds();
+    keelson("export", List.of(options), export, from.at()).succeeds();
     Cluster to = cluster(1);
     keelson("import", export, to.at()).succeeds();
     return to;

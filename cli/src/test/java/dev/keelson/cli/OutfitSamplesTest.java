@@ -178,6 +178,18 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @Test
+  void anExportRefusesAnAlternativeThatDidNotStoreWhichRootsItRead() throws IOException {
+    unpackCluster(Release.FIFTH);
+    runCluster(
+        options -> {
+          String at = "--cluster=" + String.join(",", options.addresses());
+          Path file = folder.resolve("ship.jsonl");
+          keelson("export", at, file).failsWith("alternative \"trial\", the edit \"count\"");
+          keelson("export", at, file, "--without-alternative=trial").succeeds();
+        });
+  }
+
+  @Test
   void theExportHasTheAlternative() throws IOException {
     try (TestDatabase target = TestDatabase.start()) {
       String at = "--cluster=" + target.addresses().getFirst();

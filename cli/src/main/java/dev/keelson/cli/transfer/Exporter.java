@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Writes one snapshot, or a selection from it, as the lines that import reads or as CSV. */
@@ -36,6 +37,7 @@ public final class Exporter {
   private final Scratch scratch;
   private final Reporter reporter;
   private final SelectedObjects selected;
+  private final Set<String> withoutAlternatives;
   private long objects;
   private long plainObjects;
   private long leftOut;
@@ -47,6 +49,7 @@ public final class Exporter {
     this.snapshot = snapshot;
     this.scratch = scratch;
     this.reporter = reporter;
+    withoutAlternatives = selection.withoutAlternatives();
     selected = new SelectedObjects(database, snapshot, selection, scratch, reporter);
   }
 
@@ -100,9 +103,9 @@ public final class Exporter {
             plainObjects += writer.object(id, bytes) ? 0 : 1;
             written.add(id);
           };
-      Long directory = roots.get(ReservedRoots.ALTERNATIVES);
-      if (selected.isAll() && directory != null) {
-        alternatives.write((Client) database, snapshot, directory, file);
+      if (selected.isAll()) {
+        Long directory = roots.get(ReservedRoots.ALTERNATIVES);
+        alternatives.write((Client) database, snapshot, directory, withoutAlternatives, file);
         roots.putAll(alternatives.roots());
       }
       selected.forEach(

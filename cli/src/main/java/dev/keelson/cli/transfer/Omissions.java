@@ -13,7 +13,7 @@ final class Omissions {
     return ExportedAlternatives.namesIn(directory).stream()
         .map(
             name ->
-                "Not carried over: the edits of the alternative \"%s\", which cannot be given new ids. Merge it before the export, or use a backup."
+                "Not carried over: the edits of the alternative \"%s\", which an export has left out. Only its name is kept."
                     .formatted(name))
         .toList();
   }

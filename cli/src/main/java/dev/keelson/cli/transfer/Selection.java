@@ -2,6 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param root only those that this root leads to, unless null
  * @param type only those of this stored type, unless null
  * @param commit as that left them, unless null
+ * @param withoutAlternatives those whose edits a full export leaves out
  */
-public record Selection(@Nullable String root, @Nullable String type, @Nullable Long commit) {
+public record Selection(
+    @Nullable String root,
+    @Nullable String type,
+    @Nullable Long commit,
+    Set<String> withoutAlternatives) {
   public static final Selection ALL = new Selection(null, null, null);
+
+  public Selection(@Nullable String root, @Nullable String type, @Nullable Long commit) {
+    this(root, type, commit, Set.of());
+  }
 
   Snapshot open(Database database) {
     return commit == null ? database.snapshot() : database.history().asOf(commit);

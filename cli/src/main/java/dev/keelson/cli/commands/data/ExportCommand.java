@@ -26,7 +26,9 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,6 +67,12 @@ public final class ExportCommand extends Subcommand {
       converter = Moment.Converter.class,
       description = "As it was at " + Moment.FORMS + ".")
   private @Nullable Moment at;
+
+  @Option(
+      names = "--without-alternative",
+      paramLabel = "NAME",
+      description = "Leave out this alternative's edits. It may be repeated.")
+  private Set<String> withoutAlternatives = new LinkedHashSet<>();
 
   @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
@@ -143,7 +151,8 @@ public final class ExportCommand extends Subcommand {
     try (Database database = connection.connect()) {
       UnfinishedRestore.refuse(database);
       var selection =
-          new Selection(root, type, at == null ? null : at.commitIn(database.history()));
+          new Selection(
+              root, type, at == null ? null : at.commitIn(database.history()), withoutAlternatives);
       return csv
           ? Exporter.csv(database, selection, csvWriter(output), transfer.scratch, reporter)
           : Exporter.run(database, selection, output, transfer.scratch, reporter);

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.editing.log;
 
 import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
-import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.IndexNodes;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -36,24 +34,22 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
   private static final long REBUILT = 4;
 
   /**
-   * Empty if an edit writes what an import could not translate: a committed table's own objects, or
-   * a whole bucket of roots.
+   * Throws {@link NotPortableException} rather than lose an edit, or the check of what it read.
    *
-   * @param history that in which the edits were made, or null if a restore has come between
+   * @param isSameDatabase whether the edits were made in the snapshot's, with no restore between
    * @param unusedId one that the export has no object for
    * @param canonical gives the same bytes for a value before and after its import
    */
-  public static Optional<PortableEdits> of(
+  public static PortableEdits of(
       View snapshot,
-      @Nullable History history,
+      boolean isSameDatabase,
       List<Step.Edit> stored,
       long unusedId,
       UnaryOperator<byte[]> canonical) {
-    WholeBuckets buckets = new WholeBuckets();
     List<RecordedEdit> loaded = new ArrayList<>();
     for (Step.Edit edit : stored) {
-      RecordedEdit converted = StoredEdits.load(buckets.convert(edit, history));
-      loaded.add(history == null ? converted : withDigests(converted, snapshot));
+      RecordedEdit one = StoredEdits.load(edit);
+      loaded.add(isSameDatabase ? withDigests(one, snapshot) : one);
     }
     Set<Long> ids = new TreeSet<>();
     Renumbering trial =
@@ -65,7 +61,8 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
     List<Step.Edit> edits = new ArrayList<>();
     for (EditRevision edit : Rebase.onto(snapshot, loaded)) {
       if (edit.writes.values().stream().anyMatch(each -> !isPortable(each.write(), snapshot))) {
-        return Optional.empty();
+        throw new NotPortableException(
+            edit, "replaces a table's definition or a bucket of roots as bytes");
       }
       edit.seal = edit.seal == 0 ? unusedId : edit.seal;
       dropWhatIsNotExported(edit, snapshot, trial);
@@ -73,7 +70,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
       edits.add(StoredEdits.store(edit.toEdit()));
       trial.apply(new EditRevision(edit.toEdit()));
     }
-    return Optional.of(new PortableEdits(edits, List.copyOf(ids)));
+    return new PortableEdits(edits, List.copyOf(ids));
   }
 
   /**
@@ -128,8 +125,9 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
 
   /** An import builds the indexes of tables anew, under keys that hold the new ids. */
   private static void dropWhatIsNotExported(EditRevision edit, View snapshot, Renumbering trial) {
-    if (edit.reads.keySet().removeIf(id -> !BaseView.isObject(id))) {
-      edit.markUnverified();
+    if (edit.reads.keySet().stream().anyMatch(id -> !BaseView.isObject(id))) {
+      throw new NotPortableException(
+          edit, "was stored without the names of the roots that it read");
     }
     PortableQueries.export(edit, snapshot, trial::idOf);
     PortableQueries.widenToWholeSets(edit, snapshot);

@@ -13,12 +13,10 @@ import dev.keelson.client.internal.table.PortableRanges;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,8 +33,8 @@ final class PortableQueries {
   private PortableQueries() {}
 
   /**
-   * An edit becomes unverified if a result has changed already, its index is gone, or its range
-   * would grow too wide.
+   * An edit that clashes already, since a result has changed or its index is gone, becomes
+   * unverified. One with a query that could not be checked again is refused.
    *
    * @param ids hears of each id in the ranges and their entries
    */
@@ -52,7 +50,6 @@ final class PortableQueries {
         Stream.concat(LongStream.of(passed).boxed(), edit.reads.keySet().stream())
             .filter(id -> Membership.isDefinition(snapshot.get(id)))
             .toList();
-    Set<KeyRange> tooWide = new HashSet<>();
     stripes.forEach(
         (stripe, use) -> {
           boolean hasOnlyScans =
@@ -60,7 +57,7 @@ final class PortableQueries {
                   && use.changed().isEmpty()
                   && use.unseen().isEmpty();
           if (!hasOnlyScans) {
-            edit.markUnverified();
+            throw new NotPortableException(edit, "rests on single entries of a table's index");
           }
           for (EntryRead read : use.scanned()) {
             boolean stands = false;
@@ -76,7 +73,7 @@ final class PortableQueries {
                     stripe,
                     List.of(PortableRanges.keysOf(range)),
                     read.found().size() + MOST_ADDED_ENTRIES)) {
-                  tooWide.add(range);
+                  throw tooWide(edit);
                 }
               }
             }
@@ -85,11 +82,6 @@ final class PortableQueries {
             }
           }
         });
-    for (IndexUse use : edit.indexes.values()) {
-      if (use.scanned().removeIf(read -> tooWide.contains(read.range()))) {
-        edit.markUnverified();
-      }
-    }
     LongUnaryOperator heard =
         id -> {
           var unused = ids.applyAsLong(id);
@@ -107,7 +99,7 @@ final class PortableQueries {
 
   /**
    * A set is ordered by id, so no part of it outlasts an import. An edit that has read a part comes
-   * to rest on the rest too, as the snapshot has it, unless that is too large.
+   * to rest on the rest too, as the snapshot has it. It is refused if that is too large.
    */
   static void widenToWholeSets(EditRevision edit, View snapshot) {
     edit.indexes.forEach(
@@ -116,11 +108,19 @@ final class PortableQueries {
             List<KeyRange> unread = Renumbering.gapsIn(use.scanned());
             if (snapshot.get(set.root()) == null) { // An edit has created it.
               unread.forEach(range -> use.scanned().add(new EntryRead(range, Node.EMPTY)));
-            } else if (!unread.isEmpty() && !hasMore(snapshot, set, unread, MOST_ADDED_ENTRIES)) {
+            } else if (hasMore(snapshot, set, unread, MOST_ADDED_ENTRIES)) {
+              throw tooWide(edit);
+            } else {
               unread.forEach(range -> use.scanned().add(scan(snapshot, set, range)));
             }
           }
         });
+  }
+
+  private static NotPortableException tooWide(EditRevision edit) {
+    return new NotPortableException(
+        edit,
+        "has a query that stopped early among very many members, which new ids would reorder");
   }
 
   private static List<KeyRange> rangesOf(IndexUse use) {
