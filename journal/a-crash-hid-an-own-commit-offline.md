@@ -40,4 +40,4 @@ That takes only the dead disk, where the bug also needs the disk to return for a
 | Giving up 2, by marking the file as untrusted while it is open | Every flat battery would leave a laptop with nothing to read |
 | Sending the commit, and throwing `InDoubtException` until the disk has it | The commit is made, the client's next read shows it, and the offline view hides it all the same |
 
-**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteHidesNoCommit` is run B, and is expected to fail.
+**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteLeaves...` is run B. It is now [part of the failure model](decisions/what-no-node-can-know.md).

@@ -1,5 +1,7 @@
 # Revocations that never reached a log
 
+**Partly replaced** by [who cannot know, refuses](decisions/who-cannot-know-refuses.md). The last two sections no longer hold: a node need not answer in both runs.
+
 **Found by** the models that fixed [a revoked node's status](a-revoked-node-showed-its-status.md) and [a revoked name in a rehearsal](a-revoked-name-read-a-rehearsal.md). Both remainders were known issues.
 
 **How it showed.** A node that was revoked while it was down showed its status to a name that was revoked later. A rehearsal served a name that its original had revoked while the rehearsal was down, or through `Admin.revoke`.

@@ -1,5 +1,7 @@
 # The successor's call came late
 
+**Since narrowed.** [What no node can know](decisions/what-no-node-can-know.md) has today's argument and tests.
+
 **Found by** an independent model tester, in [the fix for returning originals](an-original-came-back-within-reach.md), before its release.
 
 **How it showed.** An original that was declared gone came back, waited its 2 s for a call, and took commits.

@@ -46,7 +46,7 @@ class PortabilityTest {
             Configuration.windows().toBuilder().setAttributeViews("basic", view).build())) {
       Path root = windows.getPath("C:\\Users\\Åsa\\cluster");
       ClusterFolder cluster = new ClusterFolder(PrivateFiles.newFolder(root));
-      cluster.secure();
+      cluster.secure(0);
       Path settings = root.resolve(ClusterFolder.CONFIG);
       PrivateFiles.write(
           settings,
@@ -77,7 +77,7 @@ class PortabilityTest {
   @Test
   void aRuntimeWithoutEllipticCurvesNamesTheModuleThatItLacks() throws IOException {
     ClusterFolder cluster = new ClusterFolder(PrivateFiles.newFolder(scratch.resolve("cluster")));
-    cluster.secure();
+    cluster.secure(0);
     Provider curves = Security.getProvider("SunEC");
     int place = List.of(Security.getProviders()).indexOf(curves) + 1;
     Security.removeProvider(curves.getName());

@@ -92,6 +92,7 @@ class PromotionGapsTest extends RestoreFixture {
       Cluster other = rehearsalOf(old, file);
       keelson("promote", GONE, other.at())
           .failsWith("promoted at " + standby.addresses().getFirst());
+      keelson("promote", GONE, "--keep-changes", standby.at()).failsWith("upgrade finish");
       keelson("upgrade", "finish", "--rehearsal", standby.at()).succeeds();
       keelson("promote", GONE, other.at()).succeeds();
     }

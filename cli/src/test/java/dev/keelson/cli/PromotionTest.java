@@ -10,6 +10,7 @@ import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
@@ -34,6 +35,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +45,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion retires the nodes of the original that it reaches, and asks about the rest. */
 @Timeout(180)
@@ -610,7 +612,6 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "Nobody can tell it", withExceptions = AssertionError.class)
   void aRehearsalThatReachesNoOriginalRefusesTheNameToo() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
@@ -619,8 +620,10 @@ class PromotionTest extends RestoreFixture {
     keelson("credentials", "revoke", "ann", old.at()).succeeds();
     old.stop();
     restart(target);
-    assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
-        .isInstanceOf(AccessDeniedException.class);
+    assertTakesOnlyItsOwnCredentials(target, ann);
+    Path bob = issue(target, "bob", "bob");
+    assertThat(isDenied(connect(target.options().withRehearsal(true).withCredentials(bob))))
+        .isFalse();
   }
 
   private static boolean isDenied(Database db) {
@@ -674,30 +677,50 @@ class PromotionTest extends RestoreFixture {
     connect(live.options().withCredentials(key)).write(tx -> tx.create(VALUE));
   }
 
-  @Test
-  void aRestoreIsRetiredAtTheCallOfASuccessorWhoseKeysNameNoDatabase() throws IOException {
-    assertThat(isRetiredByUnnamedKey(9)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A successor's key may look the same",
-      withExceptions = AssertionError.class)
-  void aRestoreIsNotRetiredWithAnEarlierReleasesKeyOfItsOriginal() throws IOException {
-    assertThat(isRetiredByUnnamedKey(2)).isFalse();
-  }
-
-  private boolean isRetiredByUnnamedKey(int node) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true, 2", "true, 9", "false, 9"})
+  void aNodesKeyThatNamesNoDatabaseRetiresNothing(boolean isRestore, int node) throws IOException {
     Cluster old = cluster(1);
     Path key =
         old.folder().authority().issueNode(node, 0, "localhost").writeTo(scratch.resolve("key"));
-    Cluster live = restored(old, backup(old));
+    Cluster live = isRestore ? restored(old, backup(old)) : old;
+    String address = live.addresses().getFirst();
     try (AdminClient admin = AdminClient.connect(live.options().withCredentials(key))) {
-      admin.retire(live.addresses().getFirst(), live.folder().database(), 7, Long.MAX_VALUE, 0);
-      return true;
-    } catch (AccessDeniedException e) {
-      return false;
+      for (long successor : List.of(7L, Credentials.UNNAMED_DATABASE)) {
+        assertThatThrownBy(
+                () -> admin.retire(address, live.folder().database(), successor, Long.MAX_VALUE, 0))
+            .isInstanceOf(AccessDeniedException.class);
+      }
     }
+  }
+
+  @Test
+  void aRehearsalWithAnEarlierReleasesCertificatesIsPromotedOnlyOnceAllAreRenewedTogether()
+      throws IOException {
+    Cluster old = cluster(1);
+    Path twin = old.folder().authority().issueNode(2, 0, "localhost").writeTo(scratch.resolve("2"));
+    Cluster target = successor(old, addresses(3));
+    keelson("restore", backup(old), target.at()).succeeds();
+    target.stop();
+    Files.delete(target.folder().path().resolve("authority/exclusive"));
+    List<Path> keys = new ArrayList<>();
+    for (int node : target.folder().nodes()) {
+      keys.add(Objects.requireNonNull(target.folder().config(node).credentials()));
+      FileTrees.delete(keys.getLast());
+      old.folder().authority().issueNode(node, 0, "localhost").writeTo(keys.getLast());
+    }
+    restart(target);
+    String folder = "--folder=" + target.folder().path();
+
+    keelson("promote", target.at()).failsWith("node-2, node-3, node-4");
+    keys.forEach(key -> keelson("credentials", "renew", folder, key).succeeds());
+    keelson("promote", target.at()).failsWith("to one `keelson credentials renew`");
+    keelson("credentials", "renew", folder, keys, twin).succeeds();
+    restart(target);
+    keelson("promote", target.at()).succeeds();
+
+    assertRetired(old);
+    assertDenied(target, twin);
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole. The README beside the samples describes them. */
 class ReleaseSamplesTest extends SamplesFixture {
@@ -112,9 +111,8 @@ class ReleaseSamplesTest extends SamplesFixture {
     assertLoadedWhole(Release.FOURTH, List.of("restore", "--promote", GONE), List.of(backup));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void rehearsalStaysOneUntilItIsPromoted(boolean upgraded) throws IOException {
+  @Test
+  void rehearsalStaysOneUntilItIsPromoted() throws IOException {
     Release release = Release.THIRD;
     unpack(release.sample("rehearsal.zip"));
     runCluster(
@@ -124,10 +122,8 @@ class ReleaseSamplesTest extends SamplesFixture {
           }
           String at = "--cluster=" + options.addresses().getFirst();
           keelson("promote", GONE, at).failsWith("upgrade finish");
-          if (upgraded) {
-            keelson("upgrade", "finish", "--rehearsal", at).succeeds();
-          }
-          keelson("promote", GONE, upgraded ? List.of() : List.of("--keep-changes"), at).succeeds();
+          keelson("upgrade", "finish", "--rehearsal", at).succeeds();
+          keelson("promote", GONE, at).succeeds();
           try (Keelson db = Keelson.connect(options)) {
             assertWholeAndWritable(release, db);
           }

@@ -2,11 +2,16 @@ package dev.keelson.cli;
 
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
@@ -124,5 +129,18 @@ abstract class RestoreFixture {
 
   static List<String> addresses(int count) {
     return Stream.generate(LoopbackPorts::reserve).limit(count).toList();
+  }
+
+  /** A rehearsal in doubt refuses as one that is unavailable does, since it may yet hear. */
+  void assertTakesOnlyItsOwnCredentials(Cluster rehearsal, Path others) {
+    ClientOptions options = rehearsal.options().withRehearsal(true);
+    assertThat(connect(options).<Long>read(View::commitNumber)).isPositive();
+    assertThatThrownBy(
+            () -> connect(options.withCredentials(others).withTimeout(BRIEF.multipliedBy(2))))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("takes only its own credentials");
+    try (Admin admin = Admin.connect(options.withCredentials(others))) {
+      assertThat(admin.status(rehearsal.addresses().getFirst()).members()).isEmpty();
+    }
   }
 }

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A promoted database retires the nodes that were declared gone, and come back within its reach.
@@ -284,17 +283,54 @@ class ReturningOriginalTest extends RestoreFixture {
     keelson("promote", GONE, ABANDON, parent.at()).failsWith("restored from this rehearsal");
   }
 
+  /** Outside the failure model: it cannot tell this from having no successor. */
   @Test
-  @ExpectedToFail(
-      value = "It cannot tell this from having no successor",
-      withExceptions = AssertionError.class)
-  void anOriginalTakesNoCommitWhileAllCallsAreOnTheirWay() throws Exception {
+  void anOriginalThatNoCallReachesCommitsUntilOneDoesAndSalvageHasThoseCommits() throws Exception {
     Cluster old = cluster(1);
     restored(old, backup(old));
+    String known = old.addresses().getFirst();
     String forClients = addresses(1).getFirst();
-    old.folder().readdress(1, forClients, old.addresses().getFirst());
+    old.folder().readdress(1, forClients, known);
+    long last;
     try (ServerSocket _ = listenInPlaceOf(old)) {
-      assertTakesNoCommitOnReturn(new Cluster(old.folder(), List.of(forClients), old.nodes()));
+      old.nodes().add(Node.start(old.folder().config(1), old.folder().configFile(1), _ -> {}));
+      var cutOff = new Cluster(old.folder(), List.of(forClients), old.nodes());
+      last = connect(cutOff.options()).write(tx -> tx.create(VALUE));
+      old.stop();
+    }
+    old.folder().readdress(1, known, known);
+
+    assertIsRetiredOnReturn(old, 1);
+    Path file = scratch.resolve("salvaged");
+    keelson("salvage", "--out", file, old.folder().config(1).data()).succeeds();
+    assertThat(keelson("backup", "verify", file).succeeds()).contains("at commit " + last);
+  }
+
+  /** Each further one would take four round trips of the time that a restarted node leaves. */
+  @Test
+  void oneConnectionIsEnoughToRetireAnOriginal() throws Exception {
+    Cluster old = cluster(1);
+    List<String> unreached = addresses(1); // The successor calls it, and nobody else does.
+    old.folder().noteKinAt(unreached);
+    restored(old, backup(old));
+    String hidden = addresses(1).getFirst();
+    old.folder().readdress(1, hidden, old.addresses().getFirst());
+    old.nodes().add(Node.start(old.folder().config(1), Tuning.forHeap(256 << 20)));
+    try (ServerSocket link = listenInPlaceOf(new Cluster(old.folder(), unreached, List.of()));
+        Socket caller = link.accept();
+        Socket node = new Socket()) {
+      node.connect(Addresses.resolve(hidden));
+      Thread.startVirtualThread(() -> relay(node, caller));
+      relay(caller, node);
+    }
+    assertThat(isRetired(old)).isTrue();
+  }
+
+  private static void relay(Socket from, Socket to) {
+    try (to) {
+      from.getInputStream().transferTo(to.getOutputStream());
+    } catch (IOException ended) {
+      // Closing it tells the other side.
     }
   }
 

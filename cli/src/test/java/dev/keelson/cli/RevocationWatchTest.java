@@ -9,6 +9,8 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.host.HostCounter;
@@ -25,8 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes learn of the revocations in another database, and what their asking costs. */
 @Timeout(180)
@@ -123,11 +125,10 @@ class RevocationWatchTest extends RestoreFixture {
         .value();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The request is not in the protocol of 0.5.0",
-      withExceptions = AssertionError.class)
-  void aRehearsalHearsFromAnOriginalWhoseUpgradeIsUnfinished() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"V0_5", "V0_6"})
+  void aRehearsalTakesOnlyItsOwnCredentialsUntilItsOriginalsUpgradeIsFinished(FormatVersion version)
+      throws IOException {
     var folder = new ClusterFolder(scratch.resolve("original"));
     var old = new Cluster(folder, addresses(1), List.of());
     keelson("init", "--folder", folder.path(), old.addresses()).succeeds();
@@ -136,28 +137,84 @@ class RevocationWatchTest extends RestoreFixture {
         List.of(new Topology.Node(1, old.addresses().getFirst(), "", false)),
         1,
         1,
-        new Command.Upgrade(FormatVersion.V0_5.folderFormat()));
+        new Command.Upgrade(version.folderFormat()));
     try (var _ = Node.start(folder.config(1), Tuning.forHeap(256 << 20));
         Admin admin = Admin.connect(old.options())) {
       Path ann = issue(old, "ann", "ann");
+      Path bob = issue(old, "bob", "bob");
       Cluster standby = successor(old, addresses(1));
       keelson("restore", backup(old), standby.at()).succeeds();
-      admin.revoke("ann");
+      assertThat(keelson("credentials", "revoke", "ann", old.at()).succeeds())
+          .contains("takes only its own credentials");
       restart(standby);
-      assertDenied(standby.options().withRehearsal(true).withCredentials(ann));
+      assertTakesOnlyItsOwnCredentials(standby, bob);
+      ClientOptions rehearsal = standby.options().withRehearsal(true);
+      assertThatThrownBy(() -> connect(rehearsal.withCredentials(ann).withTimeout(BRIEF)))
+          .isInstanceOf(KeelsonException.class);
+
+      admin.finishUpgrade();
+      connect(rehearsal.withCredentials(bob)).write(tx -> tx.create(VALUE));
+      assertDenied(rehearsal.withCredentials(ann));
     }
   }
 
   @Test
-  @ExpectedToFail(value = "Nobody tells the original", withExceptions = AssertionError.class)
-  void aNameThatAPromotedRestoreRevokedStaysOutOfTheOriginal() throws IOException {
+  void aRehearsalEndsOthersSessionsOnceItsOriginalHasLostItsQuorum() throws IOException {
+    Cluster old = cluster(3);
+    Path ann = issue(old, "ann", "ann");
+    Cluster standby = successor(old, addresses(1));
+    keelson("restore", backup(old), standby.at()).succeeds();
+    Database db = connect(standby.options().withRehearsal(true).withCredentials(ann));
+    db.write(tx -> tx.create(VALUE));
+
+    // The node that is left still answers, but the others might have revoked her.
+    old.nodes().subList(1, 3).forEach(Node::close);
+
+    assertThat(Waiting.until(Clusters.PATIENCE, () -> !db.isOnline())).isTrue();
+    assertTakesOnlyItsOwnCredentials(standby, ann);
+    restart(old);
+    db.write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aRestoreWithTheOriginalsAdminGoesOnWhileTheOriginalAnswers() throws IOException {
+    Cluster old = cluster(1);
+    connect(old.options()).write(tx -> tx.setRoot("deck", tx.create(VALUE)));
+    Cluster target = successor(old, addresses(1));
+    var withOldAdmin = new Cluster(old.folder(), target.addresses(), List.of());
+    keelson("restore", backup(old), withOldAdmin.at()).succeeds();
+    assertThat(keelson("roots", "--rehearsal", withOldAdmin.at()).succeeds()).contains("deck");
+  }
+
+  /** Outside the failure model: to the original's nodes, this is an ordinary restart. */
+  @Test
+  void anOriginalThatIsPutBackTakesOverItsSuccessorsRevocationsByOneCommand() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
+    Path bob = issue(old, "bob", "bob");
     Cluster mistake = restored(old, backup(old));
     keelson("credentials", "revoke", "ann", mistake.at()).succeeds();
     mistake.stop();
     restart(old);
+    connect(old.options().withCredentials(ann)).write(tx -> tx.create(VALUE));
+
+    keelson("credentials", "revoke", "--noted", "--folder", old.folder().path(), old.at())
+        .succeeds();
+
     assertDenied(old.options().withCredentials(ann));
+    connect(old.options().withCredentials(bob)).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aNameThatAPromotedRestoreRevokedStaysOutOfTheNextRestoreFromTheOriginalsFolder()
+      throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path file = backup(old);
+    Cluster first = restored(old, file);
+    keelson("credentials", "revoke", "ann", first.at()).succeeds();
+    first.stop();
+    assertDenied(restored(old, file).options().withCredentials(ann));
   }
 
   private void assertDenied(ClientOptions options) {

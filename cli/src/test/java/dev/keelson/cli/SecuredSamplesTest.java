@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,9 +57,31 @@ class SecuredSamplesTest extends SamplesFixture {
   void theRehearsalIsPromotedAndRetiresItsOriginal() throws IOException {
     try (FileChannel _ = awaitTurn();
         Node original = start(live);
-        Node _ = start(standby)) {
+        Node _ = startStandby()) {
       keelson("promote", at(standby)).succeeds();
       assertThat(original.awaitStop()).isPresent();
+      assertServesAllButTheRevoked(standby);
+    }
+  }
+
+  /** Its admin's certificate names no database, until the step in the changelog renews it. */
+  private Node startStandby() throws IOException {
+    keelson("credentials", "renew", "--folder", standby.path(), standby.admin()).succeeds();
+    return start(standby);
+  }
+
+  @Test
+  void theRehearsalAloneRefusesTheOldCredentialsUntilItIsPromoted() throws IOException {
+    try (FileChannel _ = awaitTurn();
+        Node _ = startStandby()) {
+      var options =
+          ClientOptions.of(standby.addresses().getFirst())
+              .withRehearsal(true)
+              .withCredentials(folder.resolve("max"))
+              .withTimeout(Duration.ofSeconds(4));
+      assertThatThrownBy(() -> Keelson.connect(options))
+          .hasMessageContaining("takes only its own credentials");
+      keelson("promote", Clusters.GONE, "--folder", live.path(), at(standby)).succeeds();
       assertServesAllButTheRevoked(standby);
     }
   }

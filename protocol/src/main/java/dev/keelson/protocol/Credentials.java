@@ -42,9 +42,9 @@ import javax.net.ssl.TrustManagerFactory;
 /**
  * A folder with {@code ca.pem}, {@code cert.pem} and {@code key.pem} (PKCS#8), for a node or a
  * workstation. Only the cluster's own authority is trusted. Host names play no part: a
- * certificate's subject, {@code CN=name, OU=role}, says who holds it. A node's also has {@code
- * O=database}, in hexadecimal, unless a release before 0.6.0 issued it. It has {@code L=exclusive}
- * if all nodes of that database have such a certificate.
+ * certificate's subject, {@code CN=name, OU=role}, says who holds it. It also has {@code
+ * O=database}, in hexadecimal, unless a release before 0.7.0 issued it, or for a node before 0.6.0.
+ * A node's has {@code L=exclusive} if all nodes of that database have such a certificate.
  */
 public final class Credentials {
   /** The one protocol that either side enables. */
@@ -276,12 +276,17 @@ public final class Credentials {
     if (database == 0 || !peerOf(session).isNode()) {
       return 0;
     }
-    String named = only(partsOf((X509Certificate) session.getPeerCertificates()[0]), "O");
-    if (!named.matches("\\p{XDigit}{16}")) {
+    long theirs = databaseOf((X509Certificate) session.getPeerCertificates()[0]);
+    if (theirs == 0) {
       return isExclusive ? UNNAMED_DATABASE : 0;
     }
-    long theirs = HexFormat.fromHexDigitsToLong(named);
     return theirs == database ? 0 : theirs;
+  }
+
+  /** The database that a certificate was issued for, or 0 if it names none. */
+  public static long databaseOf(X509Certificate certificate) {
+    String named = only(partsOf(certificate), "O");
+    return named.matches("\\p{XDigit}{16}") ? HexFormat.fromHexDigitsToLong(named) : 0;
   }
 
   /** Whether a node's certificate says that those of all its peers name their database. */

@@ -350,9 +350,20 @@ public sealed interface Reply {
   @Tag(150)
   record Sites(List<SiteAddress> sites) implements Reply {}
 
-  /** Sent unasked to a site node, before any later commit: all the names that it must not serve. */
+  /**
+   * Sent unasked to a site node, before any later commit: all the names that it must not serve.
+   *
+   * @param isComplete for another database's node: whether a quorum has confirmed, after the
+   *     request came, that there are no others
+   */
   @Tag(151)
-  record RevokedNames(List<String> names) implements Reply {}
+  record RevokedNames(
+      List<String> names, @Since(value = FormatVersion.V0_7, droppable = true) boolean isComplete)
+      implements Reply {
+    public RevokedNames(List<String> names) {
+      this(names, false);
+    }
+  }
 
   /**
    * A site node's state, with counts since its start.

@@ -160,7 +160,7 @@ public final class SiteNode implements Session.Participant {
 
   @Override
   public void onNews(Answer answer) {
-    if (answer.reply() instanceof Reply.RevokedNames(List<String> names)) {
+    if (answer.reply() instanceof Reply.RevokedNames(List<String> names, _)) {
       sessions.onRevoked(names);
     } else if (answer.reply() instanceof Reply.Revoked notice
         && notice.concerns(cache.place().identity())) {

@@ -30,6 +30,7 @@ import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -71,6 +72,27 @@ public final class CertificateAuthority {
     READER,
     WRITER,
     ADMIN
+  }
+
+  /**
+   * The database that a certificate names.
+   *
+   * @param database 0 if that is not known
+   * @param isExclusive see {@link Credentials#isExclusive}
+   */
+  record Scope(long database, boolean isExclusive) {
+    /** It takes the place of any that the subject has. */
+    private X500Name addTo(X500Name subject) {
+      if (database == 0) {
+        return subject;
+      }
+      X500NameBuilder named = new X500NameBuilder();
+      Stream.of(subject.getRDNs())
+          .filter(part -> !List.of(BCStyle.O, BCStyle.L).contains(part.getFirst().getType()))
+          .forEach(part -> named.addMultiValuedRDN(part.getTypesAndValues()));
+      named.addRDN(BCStyle.O, HexFormat.of().toHexDigits(database));
+      return (isExclusive ? named.addRDN(BCStyle.L, Credentials.EXCLUSIVE) : named).build();
+    }
   }
 
   /** A certificate with its private key. */
@@ -166,7 +188,8 @@ public final class CertificateAuthority {
         BigInteger.valueOf(RANDOM.nextInt(1, Integer.MAX_VALUE))
             .shiftLeft(Credentials.AUTHORITY_ID_BITS)
             .or(new BigInteger(Credentials.idOf(certificate), 16));
-    return new CertificateAuthority(signAgain(certificate, serial, life, null), key);
+    return new CertificateAuthority(
+        signAgain(certificate, nameOf(certificate), serial, life, null), key);
   }
 
   void replaceCertificateIn(Path folder) throws IOException {
@@ -178,8 +201,9 @@ public final class CertificateAuthority {
    * authority's own. The key need not be there.
    *
    * @param host for a node, in place of the one that its certificate has
+   * @param scope what it is to name, or null for what it has named
    */
-  public X509Certificate renew(Path folder, Duration life, @Nullable String host)
+  X509Certificate renew(Path folder, Duration life, @Nullable String host, @Nullable Scope scope)
       throws IOException {
     Path file = folder.resolve("cert.pem");
     X509Certificate old = readCertificate(file);
@@ -187,7 +211,9 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException(
           file + " was not issued by this cluster's authority. Give its --folder.");
     }
-    X509Certificate renewed = signAgain(old, newSerial(), life, host);
+    X509Certificate renewed =
+        signAgain(
+            old, scope == null ? nameOf(old) : scope.addTo(nameOf(old)), newSerial(), life, host);
     Path browser = folder.resolve("browser.p12");
     Path password = folder.resolve("browser.password");
     if (Files.exists(browser) && Files.exists(password)) {
@@ -206,10 +232,14 @@ public final class CertificateAuthority {
   }
 
   private X509Certificate signAgain(
-      X509Certificate old, BigInteger serial, Duration life, @Nullable String host)
+      X509Certificate old,
+      X500Name subject,
+      BigInteger serial,
+      Duration life,
+      @Nullable String host)
       throws IOException {
     X509v3CertificateBuilder draft =
-        draft(nameOf(certificate), nameOf(old), old.getPublicKey(), serial, life);
+        draft(nameOf(certificate), subject, old.getPublicKey(), serial, life);
     try {
       var holder = new JcaX509CertificateHolder(old);
       for (var kind :
@@ -273,7 +303,7 @@ public final class CertificateAuthority {
   }
 
   /** Certifies a workstation or a person. */
-  public Issued issue(String name, Role role, Duration life) throws IOException {
+  Issued issue(String name, Role role, Duration life, long database) throws IOException {
     if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "A name has 1 to %d printable characters, and no space at either end"
@@ -284,15 +314,20 @@ public final class CertificateAuthority {
     KeyPair keys = newKeys();
     String unit = role.name().toLowerCase(Locale.ROOT);
     return finish(
-        draftLeaf(subject(name, unit).build(), keys, life, KeyPurposeId.id_kp_clientAuth), keys);
+        draftLeaf(
+            new Scope(database, false).addTo(subject(name, unit)),
+            keys,
+            life,
+            KeyPurposeId.id_kp_clientAuth),
+        keys);
   }
 
   /** Certifies a site node, which may read the database and serve it to workstations. */
-  Issued issueSite(String name) throws IOException {
+  Issued issueSite(String name, long database) throws IOException {
     KeyPair keys = newKeys();
     return finish(
         draftLeaf(
-            subject(name, "site").build(),
+            new Scope(database, false).addTo(subject(name, "site")),
             keys,
             LIFE,
             KeyPurposeId.id_kp_serverAuth,
@@ -306,22 +341,14 @@ public final class CertificateAuthority {
    * @param database the only one in which it counts, or 0 if that is not known
    */
   public Issued issueNode(int node, long database, String host) throws IOException {
-    return issueNode(node, database, host, false);
+    return issueNode(node, new Scope(database, false), host);
   }
 
-  /** See {@link Credentials#isExclusive}. */
-  Issued issueNode(int node, long database, String host, boolean isExclusive) throws IOException {
+  Issued issueNode(int node, Scope scope, String host) throws IOException {
     KeyPair keys = newKeys();
-    X500NameBuilder subject = subject(nodeName(node), "node");
-    if (database != 0) {
-      subject.addRDN(BCStyle.O, HexFormat.of().toHexDigits(database));
-      if (isExclusive) {
-        subject.addRDN(BCStyle.L, Credentials.EXCLUSIVE);
-      }
-    }
     X509v3CertificateBuilder draft =
         draftLeaf(
-                subject.build(),
+                scope.addTo(subject(nodeName(node), "node")),
                 keys,
                 LIFE,
                 KeyPurposeId.id_kp_serverAuth,
@@ -330,11 +357,12 @@ public final class CertificateAuthority {
     return finish(draft, keys);
   }
 
-  private static X500NameBuilder subject(String name, String unit) {
+  private static X500Name subject(String name, String unit) {
     // As an encoded value, so that no character of the name is taken for syntax.
     return new X500NameBuilder()
         .addRDN(BCStyle.OU, unit)
-        .addRDN(BCStyle.CN, new DERUTF8String(name));
+        .addRDN(BCStyle.CN, new DERUTF8String(name))
+        .build();
   }
 
   private X509v3CertificateBuilder draftLeaf(

@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.cli.deploy.CertificateAuthority.Scope;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.NodeConfig;
@@ -12,8 +13,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,8 +59,9 @@ public record ClusterFolder(Path path) {
   }
 
   /** Makes an authority and the first operator's credentials. */
-  public void secure() throws IOException {
+  public void secure(long database) throws IOException {
     CertificateAuthority.create(authorityFolder());
+    noteDatabase(database);
     PrivateFiles.newFile(issuedFile()).close();
     issueAdmin("admin");
   }
@@ -66,8 +70,9 @@ public record ClusterFolder(Path path) {
    * Takes over an earlier cluster's authority, so that workstations keep their credentials. The
    * first operator gets a new name, since any earlier one may have been revoked.
    */
-  public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
+  public void secureLike(ClusterFolder earlier, int firstNode, long database) throws IOException {
     earlier.authority().writeTo(authorityFolder());
+    noteDatabase(database);
     PrivateFiles.newFile(exclusiveFile()).close();
     noteRevoked(earlier.revoked());
     PrivateFiles.append(kinFile(), earlier.kinsAddresses());
@@ -177,7 +182,7 @@ public record ClusterFolder(Path path) {
     if (knowsSite(name)) {
       throw new IllegalArgumentException(name + " is a site node's name. Choose another");
     }
-    CertificateAuthority.Issued issued = authority().issue(name, role, life);
+    CertificateAuthority.Issued issued = authority().issue(name, role, life, database());
     if (Files.isWritable(issuedFile())) {
       PrivateFiles.append(issuedFile(), List.of(name));
     }
@@ -295,7 +300,8 @@ public record ClusterFolder(Path path) {
       Path credentials = Path.of("credentials");
       String host = Addresses.parse(config.advertise()).getHostString();
       authority()
-          .issueNode(config.node(), config.database(), host, Files.exists(exclusiveFile()))
+          .issueNode(
+              config.node(), new Scope(config.database(), Files.exists(exclusiveFile())), host)
           .writeTo(folder.resolve(credentials));
       config = config.withCredentials(credentials);
     }
@@ -320,7 +326,7 @@ public record ClusterFolder(Path path) {
             SiteConfig.DEFAULT_DISK_LIMIT_BYTES);
     Path folder = PrivateFiles.newFolder(path.resolve(PARTIAL + UUID.randomUUID()));
     if (credentials != null) {
-      authority().issueSite(name).writeTo(folder.resolve(credentials));
+      authority().issueSite(name, database()).writeTo(folder.resolve(credentials));
     }
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
     PrivateFiles.syncFolderOf(Files.move(folder, target));
@@ -343,6 +349,60 @@ public record ClusterFolder(Path path) {
             .replaceAll("(?m)^\\h*[\"']?(listen|advertise)[\"']?\\h*=.*\\R?", "");
     String addresses = "listen = '%s'\nadvertise = '%s'\n".formatted(listen, advertise);
     PrivateFiles.replace(configFile(node), (addresses + rest).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Renews a certificate, which then names this folder's database. A node's goes on naming what it
+   * did, unless it is that of a node here.
+   *
+   * @param host for a node, in place of the one that its certificate has
+   */
+  public X509Certificate renew(Path credentials, Duration life, @Nullable String host)
+      throws IOException {
+    X509Certificate old = certificateIn(credentials);
+    boolean isNode = Credentials.subjectOf(old).isNode();
+    Scope scope =
+        !isNode || isOfNodeHere(old)
+            ? new Scope(database(), isNode && Files.exists(exclusiveFile()))
+            : null;
+    return authority().renew(credentials, life, host, scope);
+  }
+
+  /**
+   * Call it before these credentials are renewed. If all nodes are among them, none will need a
+   * certificate that names no database any more, so their new ones refuse those.
+   *
+   * @return whether that is new
+   */
+  public boolean becomeExclusiveIfAllNodesAreIn(List<Path> credentials) throws IOException {
+    Set<String> left = new HashSet<>(nodes().stream().map(CertificateAuthority::nodeName).toList());
+    if (left.isEmpty() || database() == 0 || Files.exists(exclusiveFile()) || !isWritable()) {
+      return false;
+    }
+    for (Path one : credentials) {
+      X509Certificate certificate = certificateIn(one);
+      if (isOfNodeHere(certificate)) {
+        left.remove(Credentials.subjectOf(certificate).name());
+      }
+    }
+    if (left.isEmpty()) {
+      PrivateFiles.newFile(exclusiveFile()).close();
+    }
+    return left.isEmpty();
+  }
+
+  /** By its key, since another cluster with this authority may have a node with its number. */
+  private boolean isOfNodeHere(X509Certificate certificate) throws IOException {
+    String name = Credentials.subjectOf(certificate).name();
+    return isNodeName(name)
+        && Files.exists(path.resolve(name, "credentials", "cert.pem"))
+        && certificateIn(path.resolve(name, "credentials"))
+            .getPublicKey()
+            .equals(certificate.getPublicKey());
+  }
+
+  private static X509Certificate certificateIn(Path credentials) throws IOException {
+    return CertificateAuthority.readCertificate(credentials.resolve("cert.pem"));
   }
 
   /** Gives the authority a new certificate, and returns the file that holds it. */
@@ -374,8 +434,17 @@ public record ClusterFolder(Path path) {
     }
   }
 
+  /** Notes revoked clients in those of its forerunners that were made for these databases. */
+  public void noteRevokedInFoldersOf(List<Long> databases, List<String> names) throws IOException {
+    for (ClusterFolder one : withForerunners()) {
+      if (one.isWritable() && databases.contains(one.database())) {
+        one.noteRevoked(names.stream().filter(name -> !isNodeName(name)).toList());
+      }
+    }
+  }
+
   /** Notes whose folder this is, since the nodes' settings may move to their machines. */
-  public void noteDatabase(long identity) throws IOException {
+  private void noteDatabase(long identity) throws IOException {
     PrivateFiles.append(databaseFile(), List.of(HexFormat.of().toHexDigits(identity)));
   }
 
@@ -452,7 +521,8 @@ public record ClusterFolder(Path path) {
   }
 
   /**
-   * It exists if the authority came from another cluster, and all nodes here name their database.
+   * It exists if all nodes here name their database: since the authority came from another cluster,
+   * or since all were renewed.
    */
   private Path exclusiveFile() {
     return authorityFolder().resolve("exclusive");

@@ -173,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
         PrivateFiles.newFolder(path);
       }
       if (spec.tls) {
-        folder.secure();
+        folder.secure(identity);
       }
       for (NodeConfig config : configs) {
         folder.addNode(config);

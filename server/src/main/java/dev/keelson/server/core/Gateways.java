@@ -58,7 +58,7 @@ final class Gateways implements LedgerView.Listener {
   /** For each decision of the batch that is being applied, its writes that are at hand. */
   private List<List<Write>> writes = new ArrayList<>();
 
-  private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, 0, false);
+  private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, 0, false, true);
   private boolean cutOff;
 
   Gateways(
@@ -150,7 +150,12 @@ final class Gateways implements LedgerView.Listener {
     }
     var state =
         new ToGateway.LogState(
-            raft.term(), raft.leader(), raft.appliedIndex(), feed.ledger().commitNumber(), cutOff);
+            raft.term(),
+            raft.leader(),
+            raft.appliedIndex(),
+            feed.ledger().commitNumber(),
+            cutOff,
+            raft.isRejoining());
     if (!state.equals(published)) {
       published = state;
       publish(state);

@@ -1,6 +1,7 @@
 package dev.keelson.server.core;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.history.CommitLog;
@@ -397,8 +398,8 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
-  public void onRevokedByOriginal(List<String> names) {
-    gateways.publish(new ToGateway.RevokedByOriginal(names));
+  public void onRevokedByOriginal(Reply.RevokedNames answer) {
+    gateways.publish(new ToGateway.RevokedByOriginal(answer));
   }
 
   @Override

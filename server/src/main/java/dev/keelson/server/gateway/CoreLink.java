@@ -15,7 +15,7 @@ final class CoreLink implements LogView {
   private final Mailbox<ToCore> core;
   private final Waiters awaitingIndex = new Waiters();
   private final Waiters awaitingPresent = new Waiters();
-  private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, 0, false);
+  private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, 0, false, true);
   private long lastTicket;
   private long sentTicket;
   private long answeredTicket;
@@ -33,6 +33,11 @@ final class CoreLink implements LogView {
   @Override
   public int leader() {
     return log.leader();
+  }
+
+  /** Whether the node has a leader, and has caught up since it started. */
+  boolean followsLeader() {
+    return log.leader() != 0 && !log.rejoining();
   }
 
   boolean isCutOff() {

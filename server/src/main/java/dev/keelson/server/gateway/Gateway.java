@@ -76,6 +76,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final DeltaWrites deltaWrites;
   private final ReadIndex readIndex;
   private final Heartbeats heartbeats;
+  private final RevocationDoubt doubt;
   private final Revocations revocations;
   private final Openings openings;
   private final SiteFeeds siteFeeds;
@@ -99,7 +100,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.hot = new HotObjects(feed);
     this.values = new Values(context, feed, hot, reader);
     this.sessions = new Sessions(context, feed, values);
-    this.revocations = new Revocations(feed, sessions);
+    this.doubt = new RevocationDoubt(feed, context::now);
+    this.revocations = new Revocations(feed, sessions, doubt);
     this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
@@ -123,7 +125,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.workstations = new Workstations(context, sessions);
     this.reservationWaits = new ReservationWaits(hot);
     this.releases = new ClientReleases(feed, sessions);
-    this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
+    this.openings = new Openings(context, feed, sessions, readIndex, revocations, doubt, releases);
     this.siteFeeds = new SiteFeeds(context, feed, sessions, releases);
     this.earlyCalls = new EarlyCalls(feed, sessions, this::takeUp);
     feed.subscribe(this);
@@ -160,7 +162,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         evacuation.spreadOver(advice.evacuationMicros());
       }
       case ToGateway.InTransit news -> context.setTransit(news.node(), news.transit());
-      case ToGateway.RevokedByOriginal news -> revocations.onRevokedByOriginal(news.names());
+      case ToGateway.RevokedByOriginal news -> revocations.onRevokedByOriginal(news.answer());
       case ToGateway.Heard(int node) -> commits.onHeard(node);
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
@@ -301,6 +303,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       sessions.expireSilent();
       writers.forgetClosed();
       revocations.endSessions();
+      if (doubt.missesOriginal()) {
+        openings.onAudienceChanged();
+      }
+    }
+    if (core.followsLeader()) {
+      doubt.onLeaderHeard();
     }
     heartbeats.tick();
     if (reporting.isDue(now)) {
@@ -325,7 +333,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private void dispatch(Session session, long call, Request request) {
     if (revocations.shutsOut(session)) {
       if (request instanceof Admin.RevokedNames asked) {
-        sessions.answer(session, call, revocations.namesFor(session, asked));
+        sessions.answer(session, call, revocations.namesFor(session, asked, false));
         sessions.close(session);
       } else {
         revocations.turnAway(session, call);
@@ -388,15 +396,19 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     switch (request) {
       case Admin.Status _ -> {
         context.core.send(takeReport());
-        core.ask(ToCore.AskStatus::new, reply -> sessions.answer(session, call, reply));
+        core.ask(
+            ToCore.AskStatus::new,
+            reply -> sessions.answer(session, call, shownTo(session, reply)));
       }
+      case Admin.Sessions _, Admin.Sites _
+          when doubt.againstStatusFor(session.link.principal()) instanceof String why ->
+          sessions.refuse(session, call, Reason.UNAVAILABLE, "This node " + why);
       case Admin.Sessions _ -> {
         context.core.send(takeReport());
         core.ask(ToCore.AskSessions::new, reply -> sessions.answer(session, call, reply));
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
-      case Admin.RevokedNames asked ->
-          sessions.answer(session, call, revocations.namesFor(session, asked));
+      case Admin.RevokedNames asked -> listRevoked(session, call, asked);
       case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
       case Admin.Vouch _ ->
           core.ask(
@@ -444,6 +456,24 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "A session must be opened first, and only once");
+    }
+  }
+
+  private Reply shownTo(Session session, Reply reply) {
+    return reply instanceof Reply.Status(NodeStatus all)
+        ? new Reply.Status(doubt.shownTo(session.link.principal(), all))
+        : reply;
+  }
+
+  /** A rehearsal goes by the answer, so it gets one that a quorum has confirmed if there is one. */
+  private void listRevoked(Session session, long call, Admin.RevokedNames asked) {
+    if (session.link.principal().otherDatabase() != 0 && core.followsLeader()) {
+      readIndex.whenPresent(
+          session,
+          Request.Sync.NOW,
+          () -> sessions.answer(session, call, revocations.namesFor(session, asked, true)));
+    } else {
+      sessions.answer(session, call, revocations.namesFor(session, asked, false));
     }
   }
 

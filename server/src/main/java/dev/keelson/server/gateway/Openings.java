@@ -29,6 +29,7 @@ final class Openings implements LedgerView.Listener {
   private final Sessions sessions;
   private final ReadIndex readIndex;
   private final Revocations revocations;
+  private final RevocationDoubt doubt;
   private final ClientReleases releases;
   private List<String> announcedGateways = List.of();
   private boolean draining;
@@ -39,12 +40,14 @@ final class Openings implements LedgerView.Listener {
       Sessions sessions,
       ReadIndex readIndex,
       Revocations revocations,
+      RevocationDoubt doubt,
       ClientReleases releases) {
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
     this.readIndex = readIndex;
     this.revocations = revocations;
+    this.doubt = doubt;
     this.releases = releases;
   }
 
@@ -145,15 +148,21 @@ final class Openings implements LedgerView.Listener {
           ? "its database is empty, and waits for a restore or for `keelson open`"
           : "its database waits for a restore to finish";
     }
-    return switch (session.wanted) {
-      case LIVE ->
-          ledger.isRehearsal()
-              ? "it holds a restored database, which is a rehearsal until `keelson promote`."
-                  + " To look at it, give --rehearsal or ClientOptions.withRehearsal"
-              : null;
-      case REHEARSAL -> ledger.isRehearsal() ? null : "it holds a live database, not a rehearsal";
-      case EITHER -> null;
-    };
+    String otherKind =
+        switch (session.wanted) {
+          case LIVE ->
+              ledger.isRehearsal()
+                  ? "it holds a restored database, which is a rehearsal until `keelson promote`."
+                      + " To look at it, give --rehearsal or ClientOptions.withRehearsal"
+                  : null;
+          case REHEARSAL ->
+              ledger.isRehearsal() ? null : "it holds a live database, not a rehearsal";
+          case EITHER -> null;
+        };
+    return otherKind == null
+            && doubt.againstSessionOf(session.link.principal()) instanceof String why
+        ? "it " + why
+        : otherKind;
   }
 
   private void turnAway(Session session, long call, Reason reason, String why) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class Revocations {
   private final LedgerView feed;
   private final Sessions sessions;
+  private final RevocationDoubt doubt;
 
   /** How many names were revoked at the last look. No revocation is ever undone. */
   private int seen;
@@ -30,9 +31,10 @@ final class Revocations {
    */
   private final Set<String> byOriginal = new HashSet<>();
 
-  Revocations(LedgerView feed, Sessions sessions) {
+  Revocations(LedgerView feed, Sessions sessions, RevocationDoubt doubt) {
     this.feed = feed;
     this.sessions = sessions;
+    this.doubt = doubt;
   }
 
   private static Reply.Refused refusalOf(Session session) {
@@ -50,9 +52,12 @@ final class Revocations {
   }
 
   /** Nodes' names are left out, since the rehearsal's own nodes may have the same. */
-  void onRevokedByOriginal(List<String> names) {
-    if (byOriginal.addAll(names.stream().filter(name -> !isNode(name)).toList())) {
+  void onRevokedByOriginal(Reply.RevokedNames answer) {
+    if (byOriginal.addAll(answer.names().stream().filter(name -> !isNode(name)).toList())) {
       endSessions();
+    }
+    if (answer.isComplete()) {
+      doubt.onOriginalHeard();
     }
   }
 
@@ -60,7 +65,10 @@ final class Revocations {
     return name.matches("node-\\d{1,10}");
   }
 
-  Reply namesFor(Session session, Request.Admin.RevokedNames request) {
+  /**
+   * @param isPresent whether the ledger has every commit from before the request
+   */
+  Reply namesFor(Session session, Request.Admin.RevokedNames request, boolean isPresent) {
     Ledger ledger = feed.ledger();
     if (!request.databases().contains(ledger.identity())
         && (ledger.isRehearsal()
@@ -75,24 +83,28 @@ final class Revocations {
                     ledger.revoked().stream(),
                     byOriginal.stream().filter(_ -> ledger.isRehearsal()))
                 .distinct()
-                .toList());
+                .toList(),
+        isPresent && !shutsOut(session) && !doubt.missesOriginal());
   }
 
   /**
    * Another database's node may only retire this one in favour of its own, as a promoted restore
    * does, and ask what that or a rehearsal needs. It may not even do so if this database has
-   * replaced its own.
+   * replaced its own. A node's certificate that names no database may be any cluster's, so it
+   * retires nothing.
    */
   boolean barsAsForeign(Session session, Request request) {
     long other = session.link.principal().otherDatabase();
     if (other == 0) {
-      return false;
+      return request instanceof Request.Admin.Retire
+          && isNode(session.name)
+          && !session.link.principal().isIssuedHere();
     }
     boolean isOfRestore =
         switch (request) {
           case Request.Admin.DescribeOwn _, Request.Admin.RevokedNames _ -> true;
           case Request.Admin.Retire retire ->
-              retire.successor() == other || other == Credentials.UNNAMED_DATABASE;
+              other != Credentials.UNNAMED_DATABASE && retire.successor() == other;
           default -> false;
         };
     return !isOfRestore || RestoreSource.replacedIn(feed.ledger().source()).contains(other);

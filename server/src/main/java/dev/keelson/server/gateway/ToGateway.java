@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.LocalReplicas;
@@ -48,8 +49,15 @@ public sealed interface ToGateway {
    *
    * @param leader 0 if none is known
    * @param cutOff whether most voters have stopped answering quorum reads
+   * @param rejoining whether the node has restarted, and has yet to catch up
    */
-  record LogState(long term, int leader, long appliedIndex, long commitNumber, boolean cutOff)
+  record LogState(
+      long term,
+      int leader,
+      long appliedIndex,
+      long commitNumber,
+      boolean cutOff,
+      boolean rejoining)
       implements ToGateway {}
 
   /** This node's replicas, which the gateway may read on its own thread. */
@@ -81,7 +89,7 @@ public sealed interface ToGateway {
   record Advice(Set<Integer> avoided, long evacuationMicros) implements ToGateway {}
 
   /** A database that this rehearsal came from has revoked these names. */
-  record RevokedByOriginal(List<String> names) implements ToGateway {}
+  record RevokedByOriginal(Reply.RevokedNames answer) implements ToGateway {}
 
   /** News of the bulk lanes to and from that node. */
   record InTransit(int node, Transit transit) implements ToGateway {}

@@ -1,6 +1,7 @@
 package dev.keelson.server.host;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +68,7 @@ public interface NodeLogic extends Agent, PeerReceiver {
   default void onRevokedByPeers() {}
 
   /** A database that this rehearsal came from says that these names are revoked. */
-  default void onRevokedByOriginal(List<String> names) {}
+  default void onRevokedByOriginal(Reply.RevokedNames answer) {}
 
   /** If this node is the only voter, its address by the newest entry of its log. */
   default Optional<String> addressIfAlone() {

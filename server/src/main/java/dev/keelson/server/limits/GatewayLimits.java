@@ -115,4 +115,10 @@ public final class GatewayLimits {
   public static final long HOT_PERIOD_MICROS = 500_000;
 
   private GatewayLimits() {}
+
+  /**
+   * For how long a node goes by what it last heard of revocations. It outlasts an election, and
+   * several of a rehearsal's calls to its original.
+   */
+  public static final long REVOCATION_NEWS_MICROS = 10_000_000;
 }

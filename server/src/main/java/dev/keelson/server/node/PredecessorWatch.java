@@ -119,22 +119,9 @@ final class PredecessorWatch {
       return false;
     }
     try {
-      Reply.OwnLog node =
-          StatusCall.ask(
-              port, address, new Request.Admin.DescribeOwn(), Reply.OwnLog.class, TIMEOUT);
-      if (node.rehearsal() || !predecessors.databases().contains(node.identity())) {
-        return true;
-      }
-      node.members().forEach(member -> watch(member.address()));
-      var retire =
-          new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0);
-      StatusCall.ask(port, address, retire, Reply.Done.class, TIMEOUT);
-      LOG.warn(
-          "Retired node {} of a replaced database, which ran at {} with commits up to {}. `keelson salvage` can read its folder",
-          node.node(),
-          address,
-          node.commitNumber());
-      return false;
+      // One connection for both calls, since a restarted node waits only so long.
+      return StatusCall.connect(
+          port, address, TIMEOUT, connection -> !retires(connection, address, predecessors));
     } catch (SocketException
         | EOFException
         | SocketTimeoutException
@@ -145,5 +132,23 @@ final class PredecessorWatch {
       return !(other.getCause() instanceof EOFException
           || other.getCause() instanceof SocketException);
     }
+  }
+
+  private boolean retires(StatusCall connection, String address, Predecessors predecessors)
+      throws IOException {
+    Reply.OwnLog node = connection.ask(new Request.Admin.DescribeOwn(), Reply.OwnLog.class);
+    if (node.rehearsal() || !predecessors.databases().contains(node.identity())) {
+      return false;
+    }
+    node.members().forEach(member -> watch(member.address()));
+    connection.ask(
+        new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0),
+        Reply.Done.class);
+    LOG.warn(
+        "Retired node {} of a replaced database, which ran at {} with commits up to {}. `keelson salvage` can read its folder",
+        node.node(),
+        address,
+        node.commitNumber());
+    return true;
   }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,8 +63,8 @@ final class RevocationWatch {
     return CompletableFuture.allOf(
         ask(
             sources.peers(),
-            names -> {
-              if (names.contains(own)) {
+            answer -> {
+              if (answer.names().contains(own)) {
                 logic.onRevokedByPeers();
               }
             }),
@@ -79,7 +78,7 @@ final class RevocationWatch {
   }
 
   private CompletableFuture<Void> ask(
-      RevocationSources.Source source, Consumer<List<String>> then) {
+      RevocationSources.Source source, Consumer<Reply.RevokedNames> then) {
     var request = new Request.Admin.RevokedNames(source.databases());
     var done = new CompletableFuture<Void>();
     CompletableFuture<?>[] calls =
@@ -92,12 +91,11 @@ final class RevocationWatch {
                     CompletableFuture.runAsync(
                         () -> {
                           try {
-                            List<String> names =
+                            Reply.RevokedNames answer =
                                 StatusCall.ask(
-                                        port, address, request, Reply.RevokedNames.class, PERIOD)
-                                    .names();
+                                    port, address, request, Reply.RevokedNames.class, PERIOD);
                             untrusted.remove(address);
-                            core.submit(() -> then.accept(names));
+                            core.submit(() -> then.accept(answer));
                             done.complete(null);
                           } catch (IOException e) {
                             if (e.getCause() instanceof CertificateException) {

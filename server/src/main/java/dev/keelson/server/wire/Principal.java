@@ -10,14 +10,19 @@ import dev.keelson.protocol.Since;
  *     lists that site
  * @param otherDatabase the database that its certificate names, if it is a node of another; -1 if
  *     it is one and names none; else 0
+ * @param isIssuedHere whether its certificate names this database. Only its gateway knows.
+ * @param isOnThisMachine whether it runs on the machine of its gateway, which alone knows
  */
 public record Principal(
     String name,
     Role role,
     @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite,
-    @Since(value = FormatVersion.V0_6, droppable = true) long otherDatabase) {
+    @Since(value = FormatVersion.V0_6, droppable = true) long otherDatabase,
+    @Since(value = FormatVersion.V0_7, droppable = true) boolean isIssuedHere,
+    @Since(value = FormatVersion.V0_7, droppable = true) boolean isOnThisMachine) {
+  /** One without a certificate, which only a node on loopback takes. */
   public Principal(String name, Role role) {
-    this(name, role, false, 0);
+    this(name, role, false, 0, true, true);
   }
 
   /** Each role may do what those before it may. */

@@ -39,6 +39,7 @@ final class Client implements ClientLink {
   long epoch;
   long through;
   boolean closed;
+  boolean isOnNodesMachine = true;
   ReleaseNumber release = ReleaseNumber.CURRENT;
 
   private final Cluster cluster;
@@ -170,7 +171,8 @@ final class Client implements ClientLink {
 
   @Override
   public Principal principal() {
-    return new Principal(name, name.equals("admin") ? Principal.Role.ADMIN : Principal.Role.WRITER);
+    var role = name.equals("admin") ? Principal.Role.ADMIN : Principal.Role.WRITER;
+    return new Principal(name, role, false, 0, true, isOnNodesMachine);
   }
 
   @Override

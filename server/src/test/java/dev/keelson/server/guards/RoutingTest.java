@@ -23,7 +23,7 @@ class RoutingTest {
 
   @Test
   void anAppliedIndexThatOvertakesItsCommitsHaltsTheNode() {
-    var state = new ToGateway.LogState(1, 1, Long.MAX_VALUE, cluster.created + 1, false);
+    var state = new ToGateway.LogState(1, 1, Long.MAX_VALUE, cluster.created + 1, false, false);
 
     assertThatThrownBy(() -> gateway.onMessage(state)).hasMessageContaining("I5");
   }

@@ -1,6 +1,7 @@
 package dev.keelson.cli.commands.cluster;
 
 import dev.keelson.cli.backup.NameClashes;
+import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -52,16 +54,25 @@ public final class CredentialsCommand {
       admin.revoke(name);
       List<String> names = Stream.concat(NameClashes.toNoteOf(database), Stream.of(name)).toList();
       if (takesNotes(folder, cluster, database)) {
-        folder.noteRevoked(names);
+        note(folder, names, database);
       }
       Path own = cluster.credentials();
       if (own != null) {
         ClusterFolder home = ClusterFolder.around(own);
         if (home.isWritable() && takesNotes(home, cluster, database)) {
-          home.noteRevoked(names);
+          note(home, names, database);
         }
       }
       return database;
+    }
+  }
+
+  /** The operator may go back to the original, or restore from its folder again. */
+  private static void note(ClusterFolder folder, List<String> names, Reply.Described database)
+      throws IOException {
+    folder.noteRevoked(names);
+    if (!database.rehearsal()) {
+      folder.noteRevokedInFoldersOf(Original.databasesIn(database.source()), names);
     }
   }
 
@@ -191,8 +202,17 @@ public final class CredentialsCommand {
     @Mixin ConnectionOptions connection;
     @Mixin FolderOption folder;
 
-    @Parameters(paramLabel = "NAME", description = "The name that the credentials were issued to.")
-    String name;
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "NAME",
+        description = "The name that the credentials were issued to.")
+    @Nullable String name;
+
+    @Option(
+        names = "--noted",
+        description =
+            "In place of NAME: each client that --folder notes as revoked, as by a promoted restore.")
+    boolean noted;
 
     @Option(names = "--unlisted", description = "Revoke a name that the folder has not issued.")
     boolean unlisted;
@@ -203,14 +223,39 @@ public final class CredentialsCommand {
       Path own = options.credentials();
       if (own == null) {
         throw new CommandException("Only a cluster with TLS knows who is who. Give --credentials.");
+      } else if (noted == (name != null)) {
+        throw misuse("Give either a NAME or --noted");
       }
+      for (String one : name == null ? newlyNoted(options, own) : List.of(name)) {
+        revokeOne(one, options, own);
+      }
+      return 0;
+    }
+
+    /** The clients that the folder notes as revoked, but for those that the database has too. */
+    private List<String> newlyNoted(ClientOptions options, Path own) throws IOException {
+      if (!folder.get().hasIssued(own)) {
+        throw new CommandException("Give the --folder that issued these credentials.");
+      }
+      List<String> names = new ArrayList<>(folder.get().revoked());
+      names.removeIf(ClusterFolder::isNodeName);
+      try (AdminClient admin = AdminClient.connect(options)) {
+        names.removeAll(admin.describe().revoked());
+      }
+      if (names.isEmpty()) {
+        out().println("All that the folder notes are revoked already.");
+      }
+      return names;
+    }
+
+    private void revokeOne(String name, ClientOptions options, Path own) throws IOException {
       if (Credentials.subjectOf(Credentials.load(own).certificate()).name().equals(name)) {
         throw new CommandException(
             "That would shut you out. Issue another admin's credentials, and revoke with those.");
       }
       ClusterFolder issuer = folder.get();
       boolean checked = issuer.listsNames() && issuer.hasIssued(own);
-      if (checked && !unlisted && !issuer.knows(name)) {
+      if (checked && !unlisted && !noted && !issuer.knows(name)) {
         throw new CommandException(
             "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
                 .formatted(issuer.path(), name));
@@ -223,7 +268,6 @@ public final class CredentialsCommand {
       if (!database.rehearsal()) {
         Rehearsals.revoke(name, database, options, issuer, out());
       }
-      return 0;
     }
   }
 }

@@ -86,10 +86,11 @@ public final class InitCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     ClusterFolder cluster = new ClusterFolder(folder);
-    FoundingTicket ticket =
-        earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
     long identity = ClusterFolder.newIdentity();
-    cluster.noteDatabase(identity);
+    FoundingTicket ticket =
+        earlier == null
+            ? begin(cluster, identity)
+            : succeed(new ClusterFolder(earlier), cluster, identity);
     for (int i = 0; i < locations.size(); i++) {
       cluster.addNode(locations.get(i).config(ticket.nodes().get(i).id(), data, identity));
     }
@@ -98,18 +99,18 @@ public final class InitCommand extends Subcommand {
     return 0;
   }
 
-  private FoundingTicket begin(ClusterFolder cluster) throws IOException {
+  private FoundingTicket begin(ClusterFolder cluster, long identity) throws IOException {
     if (empty || firstNode != null) {
       throw misuse("--empty and --first-node need --authority-from");
     }
     FoundingTicket ticket = ticket(1);
     PrivateFiles.newFolder(folder);
-    cluster.secure();
+    cluster.secure(identity);
     return ticket;
   }
 
   /** A node's certificate names its number, so one authority never uses a number twice. */
-  private FoundingTicket succeed(ClusterFolder predecessor, ClusterFolder cluster)
+  private FoundingTicket succeed(ClusterFolder predecessor, ClusterFolder cluster, long identity)
       throws IOException {
     predecessor.requireSecured();
     // Node 1 founded the first cluster, even if its folder has been moved away.
@@ -122,7 +123,7 @@ public final class InitCommand extends Subcommand {
     PrivateFiles.newFolder(folder);
     predecessor.noteNodesTaken(ticket.nodes().getLast().id());
     predecessor.noteKinAt(locations.stream().map(NodeLocation::address).toList());
-    cluster.secureLike(predecessor, first);
+    cluster.secureLike(predecessor, first, identity);
     return ticket;
   }
 

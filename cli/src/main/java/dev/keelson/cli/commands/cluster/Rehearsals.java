@@ -22,7 +22,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a live database's revocation on to its rehearsals, which hear nothing from it. */
+/**
+ * Passes a live database's revocation on to its rehearsals, which keep only what is in their own
+ * logs.
+ */
 final class Rehearsals {
   private record Probe(String address, Reply.@Nullable OwnLog log) {}
 
@@ -66,7 +69,13 @@ final class Rehearsals {
     for (List<String> nodes : rehearsals.values()) {
       String where = String.join(", ", nodes);
       try (AdminClient rehearsal = AdminClient.connect(at(nodes, options))) {
-        if (ClusterFolder.nodeNumbers(Stream.of(name))
+        if (nodes.stream().allMatch(node -> rehearsal.status(node).shards().isEmpty())) {
+          // It withholds its status, and would take no session from these credentials either.
+          out.printf(
+              "The rehearsal at %s takes only its own credentials just now. With those, revoke the name there too.%n",
+              printable(where));
+          continue;
+        } else if (ClusterFolder.nodeNumbers(Stream.of(name))
             .anyMatch(rehearsal.describe().nodes()::contains)) {
           failures.add(where + " (one of its own nodes has that name)");
           continue;

@@ -49,8 +49,15 @@ final class RenewCommand extends Subcommand {
     } else if (host != null && !IPAddress.isValid(host) && !host.matches("[\\w.-]+")) {
       throw misuse("--host takes a name or an IP address, without a port");
     }
+    folder.get().requireSecured();
+    boolean shutsOutOld = folder.get().becomeExclusiveIfAllNodesAreIn(targets);
     for (Path target : targets) {
       renew(target, folder.get());
+    }
+    if (shutsOutOld) {
+      out()
+          .println(
+              "The nodes now refuse any node's certificate from before 0.6.0, so copy them all before you restart one.");
     }
     return 0;
   }
@@ -66,7 +73,7 @@ final class RenewCommand extends Subcommand {
     long usualDays =
         holder.isNode() ? CertificateAuthority.LIFE.toDays() : CredentialsCommand.USUAL_DAYS;
     Duration life = Duration.ofDays(days == null ? usualDays : days);
-    Instant end = cluster.authority().renew(target, life, host).getNotAfter().toInstant();
+    Instant end = cluster.renew(target, life, host).getNotAfter().toInstant();
     out()
         .printf(
             "Renewed the certificate of %s (%s) in %s until %s.%n",

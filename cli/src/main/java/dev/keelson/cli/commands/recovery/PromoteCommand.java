@@ -48,8 +48,8 @@ import picocli.CommandLine.Option;
         finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
         it finds the original running.
 
-        Until its `upgrade finish`, a rehearsal from 0.5.0 needs --keep-changes, and counts for
-        other restores as being promoted.
+        Until its `upgrade finish`, a rehearsal from 0.5.0 cannot be promoted, and counts for
+        other restores as being promoted. Nodes' certificates from before 0.6.0 must be renewed.
 
         It takes over the names that the nodes reached have revoked, and revokes the original's
         nodes.
@@ -116,18 +116,18 @@ public final class PromoteCommand extends Subcommand {
       if (target.restoring()) {
         throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
       } else if (target.rehearsal()) {
-        if (!keepChanges
+        if (!admin.canAmendSource()) {
+          throw new CommandException(
+              "At cluster version 0.5, the promoted database could not retire an original that comes"
+                  + " back. Upgrade its nodes, and run `keelson upgrade finish --rehearsal` first.");
+        } else if (!keepChanges
             && (admin.database().read(View::commitNumber) != target.restoredAt()
                 || admin.describe().baselinesChanged())) {
           throw new CommandException(
               "The rehearsal has changed since its restore. Restore into a new cluster, or run"
                   + " `keelson promote --keep-changes` while nothing writes.");
-        } else if (!keepChanges && !admin.canAmendSource()) {
-          throw new CommandException(
-              "The rehearsal has no commits since its restore, but at cluster version 0.5 it cannot"
-                  + " tell whether a baseline was named or dropped. Upgrade its nodes and run"
-                  + " `keelson upgrade finish --rehearsal`, or take its baselines as they are with"
-                  + " `keelson promote --keep-changes`.");
+        } else if (cluster.credentials() instanceof Path credentials) {
+          NodeCertificates.check(target, credentials);
         }
         try (PromotionMark mark = new PromotionMark(admin)) {
           new Retirement(cluster, admin, mark, declared, out)

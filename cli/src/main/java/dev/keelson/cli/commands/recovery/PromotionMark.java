@@ -12,15 +12,12 @@ import java.util.List;
  * Shows in a rehearsal's ledger that one run of {@code promote} is at work on it. A run places its
  * mark before it searches, stops at any related rehearsal's mark, and promotes only if its own is
  * still there. So of two runs that reach each other's rehearsals, at least one sees the other.
- *
- * <p>A rehearsal whose cluster version is before 0.6 takes no mark.
  */
 final class PromotionMark implements AutoCloseable {
   /** A source has room for this many addresses, and as many databases. */
   private static final int MAX_UNREACHED = 50;
 
   private final AdminClient rehearsal;
-  private final boolean takesNotes;
   private final long run = ClusterFolder.newIdentity();
 
   /** The rehearsal's source, as this run has left it. */
@@ -31,7 +28,6 @@ final class PromotionMark implements AutoCloseable {
   /** Places it, in place of that of any earlier run. */
   PromotionMark(AdminClient rehearsal) {
     this.rehearsal = rehearsal;
-    takesNotes = rehearsal.canAmendSource();
     source = rehearsal.describe().source();
     write(notes().withRun(run));
   }
@@ -53,7 +49,7 @@ final class PromotionMark implements AutoCloseable {
 
   /** Whether this run or an earlier one may have begun to retire nodes. */
   boolean mayHaveRetired() {
-    return !takesNotes || !notes().replaced().isEmpty();
+    return !notes().replaced().isEmpty();
   }
 
   /** Call it before the first node is retired. */
@@ -89,10 +85,8 @@ final class PromotionMark implements AutoCloseable {
   }
 
   private void write(PromotionNotes notes) {
-    if (takesNotes) {
-      String amended = Original.withPromotionNotes(source, notes);
-      rehearsal.amendSource(source, amended);
-      source = amended;
-    }
+    String amended = Original.withPromotionNotes(source, notes);
+    rehearsal.amendSource(source, amended);
+    source = amended;
   }
 }

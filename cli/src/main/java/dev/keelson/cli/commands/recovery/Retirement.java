@@ -263,11 +263,9 @@ final class Retirement {
       return;
     }
     Set<String> names = new LinkedHashSet<>(rivals.revoked());
-    if (rehearsal.canAmendSource()) {
-      names.addAll(rehearsal.refusedNames(successor.identity()));
-      // Each node hears from the original by itself, and forgets when it restarts.
-      successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
-    }
+    names.addAll(rehearsal.refusedNames(successor.identity()));
+    // Each node hears from the original by itself, and forgets when it restarts.
+    successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
     NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
     List<Integer> inFolder =
         folder.hasIssued(own) && rivals.isOriginal(folder.database()) ? folder.nodes() : List.of();

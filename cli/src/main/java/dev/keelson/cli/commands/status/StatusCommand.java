@@ -116,12 +116,15 @@ public final class StatusCommand extends Subcommand {
     if (health.nodes().isEmpty()) {
       return;
     }
-    out.printf(
-        "%nDatabase %s at commit %d: %d shards, about %s before replication.%n%n",
-        health.database(),
-        health.commitNumber(),
-        health.shards().size(),
-        Units.bytes(health.shards().stream().mapToLong(NodeStatus.Shard::bytes).sum()));
+    out.printf("%nDatabase %s at commit %d", health.database(), health.commitNumber());
+    boolean showsShards = !health.shards().isEmpty();
+    if (showsShards) {
+      out.printf(
+          ": %d shards, about %s before replication",
+          health.shards().size(),
+          Units.bytes(health.shards().stream().mapToLong(NodeStatus.Shard::bytes).sum()));
+    }
+    out.printf(".%n%n");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NODE", "ADDRESS", "ZONE", "RELEASE", "SEQUENCER", "REPLICAS", "STATE"));
     for (Health.Member member : health.nodes()) {
@@ -132,7 +135,7 @@ public final class StatusCommand extends Subcommand {
               member.zone().isEmpty() ? "-" : member.zone(),
               member.up() ? member.release() : "-",
               member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
-              String.valueOf(member.replicas()),
+              showsShards ? String.valueOf(member.replicas()) : "-",
               member.condition()
                   + (member.draining() ? ", draining" : "")
                   + (member.maintenanceMinutes() > 0

@@ -110,15 +110,18 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(cluster.model.at(X, commit).bytes()).isEqualTo(bytes(7));
   }
 
+  /** Outside the failure model: the same bytes are left by a crash just before the commit. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aCrashWhileTheDiskTakesNoWriteHidesNoCommit() throws IOException {
+  void aCrashWhileTheDiskTakesNoWriteLeavesTheWholeStateFromBeforeTheCommit() throws IOException {
     Database laptop = returningLaptop();
+    byte[] before = file();
     cluster.threadsToHang.set(Integer.MAX_VALUE);
-    increment(laptop, X);
+    laptop.write(tx -> List.of(X, Y).forEach(id -> tx.put(id, bytes(7))));
 
     byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
-    assertThat(afterCrash(file(), note, view -> value(view, X) == 0)).isFalse();
+    assertThat(file()).isEqualTo(before);
+    assertThat(afterCrash(file(), note, view -> value(view, X) == 0 && value(view, Y) != 7))
+        .isTrue();
   }
 
   @Test

@@ -268,7 +268,7 @@ final class Acceptor implements AutoCloseable {
   private Principal principalOf(Channel channel, String claimedName) throws IOException {
     Credentials.Subject subject = Tls.subjectOf(channel);
     if (subject != null) {
-      return Tls.principalOf(subject, Tls.otherDatabaseOf(channel, database));
+      return Tls.principalOf(channel, subject, database);
     } else if (claimedName.length() > Limits.NAME_CHARS) {
       throw new MalformedException("a name has over " + Limits.NAME_CHARS + " characters");
     }

@@ -37,7 +37,7 @@ public final class Addresses {
   }
 
   /** Looks up all of the host's IP addresses that a node may call, which may block. */
-  static List<InetSocketAddress> toCall(String address, boolean usesTls) throws IOException {
+  public static List<InetSocketAddress> toCall(String address, boolean usesTls) throws IOException {
     InetSocketAddress parsed = parse(address);
     List<InetSocketAddress> found =
         Stream.of(InetAddress.getAllByName(parsed.getHostString()))

@@ -27,17 +27,34 @@ public final class StatusCall {
     Socket secure(Credentials credentials, Socket socket) throws IOException;
   }
 
-  private StatusCall() {}
+  /** Some calls over one connection. */
+  public interface Calls<R> {
+    R makeOn(StatusCall connection) throws IOException;
+  }
+
+  private final Socket socket;
+  private final DataInputStream in;
+  private final FormatVersion version;
+  private long lastCall;
+
+  private StatusCall(Socket socket, int node) throws IOException {
+    this.socket = socket;
+    Output hello = new Output();
+    Wire.HELLO.writeFrame(new Hello.Client(Credentials.Subject.ofNode(node).name()), hello);
+    socket.getOutputStream().write(Wire.preamble());
+    socket.getOutputStream().write(hello.toArray());
+    in = new DataInputStream(socket.getInputStream());
+    version = Wire.readNodesPreamble(in);
+  }
 
   public static Reply.SiteReport askSite(Network.Settings from, SiteAddress site, Duration patience)
       throws IOException {
-    return ask(
+    return connect(
         from,
         site.address(),
         (credentials, socket) -> credentials.secureToSite(socket, site.name()),
-        new Request.Admin.DescribeSite(),
-        Reply.SiteReport.class,
-        patience);
+        patience,
+        connection -> connection.ask(new Request.Admin.DescribeSite(), Reply.SiteReport.class));
   }
 
   public static <R extends Reply> R ask(
@@ -47,16 +64,16 @@ public final class StatusCall {
       Class<R> expected,
       Duration patience)
       throws IOException {
-    return ask(from, address, Credentials::secure, request, expected, patience);
+    return connect(from, address, patience, connection -> connection.ask(request, expected));
   }
 
-  private static <R extends Reply> R ask(
-      Network.Settings from,
-      String address,
-      Handshake handshake,
-      Request.Admin.Local request,
-      Class<R> expected,
-      Duration patience)
+  public static <R> R connect(
+      Network.Settings from, String address, Duration patience, Calls<R> calls) throws IOException {
+    return connect(from, address, Credentials::secure, patience, calls);
+  }
+
+  private static <R> R connect(
+      Network.Settings from, String address, Handshake handshake, Duration patience, Calls<R> calls)
       throws IOException {
     Iterator<InetSocketAddress> targets = Addresses.toCall(address, from.tls() != null).iterator();
     while (true) {
@@ -64,11 +81,8 @@ public final class StatusCall {
         socket.setSoTimeout((int) patience.toMillis());
         socket.connect(targets.next(), (int) patience.toMillis());
         Tls tls = from.tls();
-        return ask(
-            tls == null ? socket : handshake.secure(tls.credentials(), socket),
-            from.node(),
-            request,
-            expected);
+        Socket secure = tls == null ? socket : handshake.secure(tls.credentials(), socket);
+        return calls.makeOn(new StatusCall(secure, from.node()));
       } catch (MalformedException e) {
         throw new IOException(e.getMessage(), e);
       } catch (IOException e) {
@@ -79,16 +93,10 @@ public final class StatusCall {
     }
   }
 
-  private static <R extends Reply> R ask(
-      Socket socket, int node, Request request, Class<R> expected) throws IOException {
+  public <R extends Reply> R ask(Request.Admin.Local request, Class<R> expected)
+      throws IOException {
     Output frames = new Output();
-    Wire.HELLO.writeFrame(new Hello.Client(Credentials.Subject.ofNode(node).name()), frames);
-    socket.getOutputStream().write(Wire.preamble());
-    socket.getOutputStream().write(frames.toArray());
-    DataInputStream in = new DataInputStream(socket.getInputStream());
-    FormatVersion version = Wire.readNodesPreamble(in);
-    frames.clear();
-    Wire.CALL.at(version).writeFrame(new Call(1, request), frames);
+    Wire.CALL.at(version).writeFrame(new Call(++lastCall, request), frames);
     socket.getOutputStream().write(frames.toArray());
     byte[] frame = in.readNBytes(Math.clamp(in.readInt(), 0, Limits.FRAME_BYTES));
     return switch (Wire.ANSWER.at(version).decode(frame).reply()) {

@@ -11,6 +11,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +149,7 @@ public final class Tls {
   }
 
   /** A node could do anything as a peer, so as a client it is an admin. */
-  static Principal principalOf(Credentials.Subject subject, long otherDatabase)
+  static Principal principalOf(Channel channel, Credentials.Subject subject, long database)
       throws SSLPeerUnverifiedException {
     Principal.Role role =
         switch (subject.role()) {
@@ -158,7 +161,22 @@ public final class Tls {
     if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
       throw new SSLPeerUnverifiedException("the certificate has no usable name");
     }
-    return new Principal(subject.name(), role, subject.role().equals("site"), otherDatabase);
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    long named = Credentials.databaseOf((X509Certificate) session.getPeerCertificates()[0]);
+    return new Principal(
+        subject.name(),
+        role,
+        subject.role().equals("site"),
+        otherDatabaseOf(channel, database),
+        named != 0 && named == database,
+        isWithinMachine(channel.remoteAddress(), channel.localAddress()));
+  }
+
+  /** A machine that calls one of its own addresses does so from that address. */
+  static boolean isWithinMachine(SocketAddress remote, SocketAddress local) {
+    return remote instanceof InetSocketAddress from
+        && local instanceof InetSocketAddress to
+        && (from.getAddress().isLoopbackAddress() || from.getAddress().equals(to.getAddress()));
   }
 
   /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */
