@@ -38,6 +38,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsTest {
+  /** Her certificate names no database, and she calls from loopback. */
+  private static final Principal ADA =
+      new Principal("ada", Principal.Role.READER, false, 0, false, true);
+
   @TempDir Path folder;
   private TestAuthority authority;
   private Puppet node;
@@ -59,8 +63,7 @@ class TlsTest {
     for (int visit = 0; visit < 3; visit++) { // Later visits may resume the TLS session.
       try (Caller caller = new Caller(node, ada)) {
         caller.greet(new Hello.Client("root")).expectService();
-        assertThat(node.connected.take().principal())
-            .isEqualTo(new Principal("ada", Principal.Role.READER));
+        assertThat(node.connected.take().principal()).isEqualTo(ADA);
         assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
             .isEqualTo(2);
       }
@@ -83,8 +86,7 @@ class TlsTest {
     try (Caller caller =
         new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
       caller.greet(new Hello.Client("root")).expectService();
-      assertThat(node.connected.take().principal())
-          .isEqualTo(new Principal("ada", Principal.Role.READER));
+      assertThat(node.connected.take().principal()).isEqualTo(ADA);
     }
   }
 

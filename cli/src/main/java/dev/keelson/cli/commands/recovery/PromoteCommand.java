@@ -126,8 +126,8 @@ public final class PromoteCommand extends Subcommand {
           throw new CommandException(
               "The rehearsal has changed since its restore. Restore into a new cluster, or run"
                   + " `keelson promote --keep-changes` while nothing writes.");
-        } else if (cluster.credentials() instanceof Path credentials) {
-          NodeCertificates.check(target, credentials);
+        } else if (cluster.credentials() != null) {
+          NodeCertificates.check(target, cluster.credentials());
         }
         try (PromotionMark mark = new PromotionMark(admin)) {
           new Retirement(cluster, admin, mark, declared, out)
