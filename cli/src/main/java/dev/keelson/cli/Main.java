@@ -48,6 +48,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -146,6 +147,8 @@ public final class Main {
 
   public static void main(String[] arguments) {
     ownsProcess = true;
+    // The words are English, and scripts read the numbers, so no locale may change their digits.
+    Locale.setDefault(Locale.ROOT);
     if (arguments.length > 0 && arguments[0].equals("node")) {
       Node.preload();
     }

@@ -20,6 +20,7 @@ final class SlowLink implements AutoCloseable {
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private volatile long bytesPerSecond = Long.MAX_VALUE;
   private volatile long delayNanos;
+  private volatile boolean holdsNext;
 
   SlowLink(String node) {
     try {
@@ -33,6 +34,11 @@ final class SlowLink implements AutoCloseable {
   /** Has each packet take this much longer. */
   void delayBy(Duration delay) {
     delayNanos = delay.toNanos();
+  }
+
+  /** Has the next connection carry nothing, however long its caller waits. */
+  void holdNextConnection() {
+    holdsNext = true;
   }
 
   void limitTo(long bytesPerSecond) {
@@ -58,6 +64,10 @@ final class SlowLink implements AutoCloseable {
         Socket server = new Socket();
         sockets.add(client);
         sockets.add(server);
+        if (holdsNext) {
+          holdsNext = false;
+          continue;
+        }
         try {
           server.connect(Addresses.resolve(node));
         } catch (IOException notUpYet) {

@@ -7,6 +7,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.server.node.health.StatusPoll;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,9 +16,17 @@ import java.util.List;
 public final class Survey implements AutoCloseable {
   private final Admin admin;
   private final StatusPoll poll;
+  private final Duration patience;
+
+  /**
+   * A process's first call also loads its codecs and TLS, and takes some twenty times as long as a
+   * later one. On a busy machine that can use up the patience, which says nothing of the node.
+   */
+  private volatile boolean mayBeStarting = true;
 
   public Survey(ClientOptions options) {
     admin = Admin.connect(impatient(options));
+    patience = impatient(options).timeout();
     poll = new StatusPoll(options.addresses());
   }
 
@@ -33,11 +42,25 @@ public final class Survey implements AutoCloseable {
    */
   public Health take() {
     List<AccessDeniedException> refusals = Collections.synchronizedList(new ArrayList<>());
-    List<PollAnswer> answers = poll.take(address -> ask(address, refusals));
+    List<PollAnswer> answers = poll.take(address -> askFairly(address, refusals));
+    mayBeStarting = false;
     if (!refusals.isEmpty() && answers.stream().allMatch(PollAnswer.None.class::isInstance)) {
       throw refusals.getFirst();
     }
     return Health.of(answers);
+  }
+
+  /** Asks again if the time ran out before any node's quick answer had shown this process ready. */
+  private PollAnswer askFairly(String address, List<AccessDeniedException> refusals) {
+    long began = System.nanoTime();
+    PollAnswer answer = ask(address, refusals);
+    boolean wasSlow = System.nanoTime() - began > patience.toNanos() / 2;
+    if (answer instanceof PollAnswer.Given && !wasSlow) {
+      mayBeStarting = false;
+    }
+    return answer instanceof PollAnswer.None && wasSlow && mayBeStarting
+        ? ask(address, refusals)
+        : answer;
   }
 
   private PollAnswer ask(String address, List<AccessDeniedException> refusals) {
