@@ -37,7 +37,7 @@ In run R it was simply stopped. In run S it was stopped, declared gone and repla
 
 Narrowed: `credentials revoke` now notes the name in the original's folder too. So a second restore from that folder keeps it out, which it did not before, and `credentials revoke --noted` tells an original that is put back. Nodes cannot read that folder, which is on the operator's machine. **Tests:** `RevocationWatchTest.anOriginalThatIsPutBack...` is run S, and `aNameThatAPromotedRestoreRevoked...`.
 
-**A restore is promoted after the original is lost,** with a name that was revoked after the backup. The promise: workstations keep their credentials. The restore has the same backup whether or not the name was revoked, and only the original's folder can tell it. **What to do:** give `promote` that folder, or make the cluster without `--authority-from`.
+**A restore is promoted after the original is lost,** with a name that was revoked after the backup. The promise: workstations keep their credentials. The restore has the same backup whether or not the name was revoked, and only the original's folder can tell it. `restore` and `promote` now look there unasked. **What to do:** if it has moved, give it as `--folder`. If it is lost, revoke the names again, or make the cluster without `--authority-from`.
 
 **A revoked admin reaches a node that is cut off.** The promise: an admin can `vouch`, `move-nodes` and `promote` from one machine when no quorum exists.
 In run R the other nodes are destroyed, and the node must obey. In run S they are cut off from it, and have revoked that admin. It sees the same in both. The admin can read its members, baselines' names and revoked names, vouch for it, suspend it or retire it, but can read no object without a quorum.

@@ -17,6 +17,8 @@ Every certificate now names the database of the folder that issued it. A rehears
 | Believe an original of 0.6.0, whose answer does not say whether a quorum stands behind it | The same hole during each upgrade. It is treated like 0.5, which does not answer at all |
 | Refuse with `DENIED` | It is final for a client, and doubt passes: at an election of the original, or in the 2 s after a restore begins. So it is `UNAVAILABLE`, and the message comes only at the caller's timeout |
 
+A first version had `credentials revoke` pass over a rehearsal that was in doubt. An old test caught that: just after a restore, the name no longer reached the rehearsal's log. The command now waits 5 s for the rehearsal's next call, and `promote` reads the original's folder unasked.
+
 ## A cut-off node
 
 A node that has not followed a leader for 10 s, or since it started, gives its status and lists only to its own machine. The 10 s keep an election from blanking the metrics.

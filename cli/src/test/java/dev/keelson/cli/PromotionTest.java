@@ -624,6 +624,9 @@ class PromotionTest extends RestoreFixture {
     Path bob = issue(target, "bob", "bob");
     assertThat(isDenied(connect(target.options().withRehearsal(true).withCredentials(bob))))
         .isFalse();
+
+    keelson("promote", GONE, target.at()).succeeds(); // It finds the original's folder by itself.
+    assertDenied(target, ann);
   }
 
   private static boolean isDenied(Database db) {

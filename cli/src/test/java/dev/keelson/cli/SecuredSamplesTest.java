@@ -81,7 +81,7 @@ class SecuredSamplesTest extends SamplesFixture {
               .withTimeout(Duration.ofSeconds(4));
       assertThatThrownBy(() -> Keelson.connect(options))
           .hasMessageContaining("takes only its own credentials");
-      keelson("promote", Clusters.GONE, "--folder", live.path(), at(standby)).succeeds();
+      keelson("promote", Clusters.GONE, at(standby)).succeeds();
       assertServesAllButTheRevoked(standby);
     }
   }

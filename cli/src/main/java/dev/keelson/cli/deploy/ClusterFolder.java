@@ -443,6 +443,17 @@ public record ClusterFolder(Path path) {
     }
   }
 
+  /** The revoked clients that those of its forerunners note which were made for these databases. */
+  public List<String> revokedInFoldersOf(List<Long> databases) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (ClusterFolder one : withForerunners()) {
+      if (databases.contains(one.database())) {
+        one.revoked().stream().filter(name -> !isNodeName(name)).forEach(names::add);
+      }
+    }
+    return names;
+  }
+
   /** Notes whose folder this is, since the nodes' settings may move to their machines. */
   private void noteDatabase(long identity) throws IOException {
     PrivateFiles.append(databaseFile(), List.of(HexFormat.of().toHexDigits(identity)));

@@ -4,6 +4,7 @@ import static dev.keelson.cli.console.Printable.printable;
 
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
@@ -69,8 +70,7 @@ final class Rehearsals {
     for (List<String> nodes : rehearsals.values()) {
       String where = String.join(", ", nodes);
       try (AdminClient rehearsal = AdminClient.connect(at(nodes, options))) {
-        if (nodes.stream().allMatch(node -> rehearsal.status(node).shards().isEmpty())) {
-          // It withholds its status, and would take no session from these credentials either.
+        if (!Waiting.until(StatusPoll.PATIENCE, () -> showsStatus(rehearsal, nodes))) {
           out.printf(
               "The rehearsal at %s takes only its own credentials just now. With those, revoke the name there too.%n",
               printable(where));
@@ -91,6 +91,11 @@ final class Rehearsals {
           "The name may still use the rehearsal at %s. Revoke it there with --rehearsal."
               .formatted(String.join("; ", failures)));
     }
+  }
+
+  /** It withholds that from those whom it would give no session, as until its next call. */
+  private static boolean showsStatus(AdminClient rehearsal, List<String> nodes) {
+    return nodes.stream().anyMatch(node -> !rehearsal.status(node).shards().isEmpty());
   }
 
   /** One that awaits its restore counts, since its backup may be older than the revocation. */

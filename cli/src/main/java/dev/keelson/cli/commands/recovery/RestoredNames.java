@@ -1,6 +1,7 @@
 package dev.keelson.cli.commands.recovery;
 
 import dev.keelson.cli.backup.NameClashes;
+import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
@@ -17,8 +18,8 @@ final class RestoredNames {
 
   /**
    * Shuts out the names that a folder with the same authority has revoked, which it may have done
-   * since the backup. Then keeps the new cluster's own folder from issuing a name or a number that
-   * is ruled out.
+   * since the backup: the given one, or the original's if the restored one knows where that is.
+   * Then keeps the new cluster's own folder from issuing a name or a number that is ruled out.
    *
    * @param highestNode the highest number among the original's nodes, or 0
    * @param inBackup the names that the original had revoked at the backup, if that is at hand
@@ -33,6 +34,12 @@ final class RestoredNames {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       NameClashes.toRevokeFrom(given, admin.describe(), own).forEach(admin::revoke);
       Set<String> revoked = new HashSet<>(inBackup);
+      for (ClusterFolder one : given.issuersOf(own)) {
+        Reply.Described target = admin.describe();
+        List<String> noted = one.revokedInFoldersOf(Original.databasesIn(target.source()));
+        NameClashes.toRevokeAmong(noted, target, own).forEach(admin::revoke);
+        revoked.addAll(noted);
+      }
       if (given.hasIssued(own)) {
         revoked.addAll(given.revoked());
         highestNode = Math.max(highestNode, given.highestNode());
