@@ -34,3 +34,5 @@ Such a node's key retires nothing. But it could still pose as a peer with its nu
 One quorum read at the original for each call of a rehearsal's node, which comes every 2 s. One field in client protocol 9, and two in a forwarded call. After a disaster, and while the original's upgrade is unfinished, people need credentials from the rehearsal's folder to inspect it. Prometheus gets little but `ready` 0 and `leader` 0 from a node that is cut off.
 
 **Tests.** `RevocationWatchTest`, `CutOffStatusTest`, `SecuredSamplesTest`, and in `PromotionTest`: `aRehearsalThatReachesNoOriginal...`, `aNodesKeyThatNamesNoDatabase...` and `aRehearsalWithAnEarlierReleasesCertificates...`.
+
+**Tried on real processes,** by the manual: three nodes of 0.6.0, a name revoked after the backup, two nodes killed and the third restarted on this release. Restore, inspection and promotion needed no new step. The workstation's credentials were refused until the promotion and served after it, the revoked name stayed out, and a node that came back was retired. All ran on one machine, so a cut-off node's answer to another machine is tested only on the scripted network.
