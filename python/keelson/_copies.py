@@ -6,11 +6,13 @@ still fits. So this cache needs no invalidation, and cannot be stale.
 
 import threading
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import Any
 
 from ._binding import read_object
 from ._codec import Json, Made
 from ._handles import Ref
+from ._misfits import changed_by_class, is_as_stored
 from ._sharing import is_immutable
 from ._values import Document
 
@@ -20,17 +22,21 @@ _ENTRY_BYTES = 64
 Held = dict[int, dict[object, Made]]
 """By id and class, what factories gave a transaction, so that its reads agree."""
 
+KeyCheck = Callable[[Ref[Any], Json], None]
+"""Is given a table's member that its class alters, and what it makes of it."""
+
 
 class Copy:
-    __slots__ = ("_decoded", "stamp", "stored", "weight")
+    __slots__ = ("_altered", "_decoded", "stamp", "stored", "weight")
 
     def __init__(self, stored: Json) -> None:
         self.stored = stored
         self.stamp: int = stored["stamp"]
         self.weight: int = stored["size"] + _ENTRY_BYTES
         self._decoded: tuple[Any, Any] = (None, None)
+        self._altered: tuple[Any, Json] = (None, None)
 
-    def read(self, ref: Ref[Any], held: Held) -> Any:
+    def read(self, ref: Ref[Any], held: Held, check: KeyCheck | None = None) -> Any:
         """A value that could be changed is never shared, nor one that a factory had a part in."""
         target, value = self._decoded
         if target is not ref.target:
@@ -38,9 +44,23 @@ class Copy:
             value = read_object(ref, self.stored, made)
             if made:
                 held.setdefault(ref.id, {})[ref.target] = made
-            elif ref.target is Document or is_immutable(value):
+            if altered := self.altered(ref, value):
+                if check:
+                    check(ref, altered)
+            elif not made and (ref.target is Document or is_immutable(value)):
                 self._decoded = (ref.target, value)
         return value
+
+    def altered(self, ref: Ref[Any], value: object = None) -> Json:
+        """For a table's member, `changed_by_class`. The value spares work, if it has been read."""
+        if "table" not in self.stored or ref.target is Document:
+            return None
+        target, altered = self._altered
+        if target is not ref.target:
+            is_same = is_as_stored(ref, self.stored, value)
+            altered = None if is_same else changed_by_class(ref, self.stored)
+            self._altered = (ref.target, altered)
+        return altered
 
 
 class Copies:

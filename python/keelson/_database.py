@@ -12,7 +12,7 @@ from ._codec import Json
 from ._copies import Copies
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
-from ._misfits import FORCED_PUT
+from ._misfits import FORCED_MEND
 from ._pipe import Pipe
 from ._run import Exchange, Run
 from ._tables import TableIndex
@@ -140,7 +140,7 @@ class Database:
                     f"Object {misfit.id} does not fit the index on"
                     f" {', '.join(index['fields'])}: its class's __post_init__ changes the stored"
                     " key, or supplies an absent one. Store that for each member, and call"
-                    f" add_index again. {FORCED_PUT} does so, but also discards whatever else"
+                    f" add_index again. {FORCED_MEND} does so, but also discards whatever else"
                     " __post_init__ drops or rounds."
                 )
 

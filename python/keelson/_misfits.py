@@ -1,13 +1,16 @@
 """Members of tables whose stored keys are not those that their class gives the program."""
 
+import json
 from typing import Any, NamedTuple
 
+from ._binding import objects_of
 from ._codec import Json, marked, unescape
 from ._handles import Ref
 from ._records import content
 from ._replacement import Original
 
-FORCED_PUT = "tx.put(member, tx.get(member), force=True)"
+MEND = "tx.modify(member, lambda same: same)"
+FORCED_MEND = "tx.modify(member, lambda same: same, force=True)"
 
 
 def changed_by_class(ref: Ref[Any], stored: Json) -> Json:
@@ -16,7 +19,17 @@ def changed_by_class(ref: Ref[Any], stored: Json) -> Json:
         value = Original(ref, stored, {}, in_part=True).as_constructed()
     except Exception:  # The class cannot read it, so the program never sees it with any key.
         return None
-    return None if value == stored["value"] else {"type": stored["type"], "value": value}
+    value = json.loads(json.dumps(value))  # Without the contents that its records remember.
+    is_same = content(value) == content(stored["value"])
+    return None if is_same else {"type": stored["type"], "value": value}
+
+
+def is_as_stored(ref: Ref[Any], stored: Json, value: object) -> bool:
+    """A quick test that a value which was read is what is stored. Most are."""
+    try:
+        return bool(objects_of(ref.target).encode_object(value)[1] == stored["value"])
+    except Exception:  # `changed_by_class` takes a closer look.
+        return False
 
 
 class Misfit(NamedTuple):

@@ -63,9 +63,11 @@ class Original(Reading):
         return self._seen
 
     def as_constructed(self) -> Json:
-        """The same, but with the absent fields that a constructor supplies."""
+        """The same, with the absent fields that a constructor supplies and those that it lacks."""
         for record in records(self._seen):
             codec, source = record.codec, self._source(record)
+            if record.rest is None:
+                record |= {key: part for key, part in source.items() if key not in codec.keys}
             for key in codec.keys:
                 if key not in source and (
                     codec.default_may_vary(key) or codec.is_default(key, record[key])

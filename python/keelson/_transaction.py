@@ -11,7 +11,7 @@ from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
-from ._misfits import FORCED_PUT, Misfit, changed_by_class
+from ._misfits import FORCED_MEND, MEND, Misfit, changed_by_class
 from ._replacement import Original
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
@@ -38,7 +38,11 @@ class View:
         self._free_cursors: list[int] = []
 
     def get(self, ref: Ref[T]) -> T:
-        """The object's value. Raises `NoSuchObjectError` if it was deleted."""
+        """The object's value. Raises `NoSuchObjectError` if it was deleted.
+
+        Raises `WrongTypeError` for a table's member whose class changes an indexed field, until
+        `modify` has stored that.
+        """
         return self.get_all([ref])[0]
 
     def find(self, ref: Ref[T]) -> T | None:
@@ -47,11 +51,13 @@ class View:
 
     def get_all(self, refs: Iterable[Ref[T]]) -> list[T]:
         """Like `get` for each, in one call. What is not cached is fetched in batches."""
-        return [(copy or _missing(ref)).read(ref, self._made) for ref, copy in self._fetch(refs)]
+        made, check = self._made, self._check_keys
+        return [(copy or _missing(ref)).read(ref, made, check) for ref, copy in self._fetch(refs)]
 
     def find_all(self, refs: Iterable[Ref[T]]) -> list[T | None]:
         """Like `find` for each, in one call."""
-        return [copy.read(ref, self._made) if copy else None for ref, copy in self._fetch(refs)]
+        made, check = self._made, self._check_keys
+        return [copy.read(ref, made, check) if copy else None for ref, copy in self._fetch(refs)]
 
     def query(self, query: Query[T]) -> Iterator[Ref[T]]:
         """The members that it finds now. Later writes do not change them.
@@ -73,6 +79,16 @@ class View:
 
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
+
+    def _changed_keys(self, member: Ref[Any], altered: Json) -> list[str]:
+        return list(self._call("tableChangedKeys", object=member.id, **altered)["fields"])
+
+    def _check_keys(self, member: Ref[Any], altered: Json) -> None:
+        if paths := self._changed_keys(member, altered):
+            raise WrongTypeError(
+                f"Cannot read object {member.id}: its class changes its key in {', '.join(paths)},"
+                f" so a query by the key that you would see misses it. Store that key with {MEND}"
+            )
 
     def _first_misfit(
         self, table: Table[Any], ids: Iterable[int], index: Json = None
@@ -155,10 +171,10 @@ class Transaction(View):
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
         self._made[ref.id] = {ref.target: left_unstored(fields)}
 
-    def modify(self, ref: Ref[T], change: Callable[[T], T]) -> T:
-        """Replaces an object's value by a function of it, and returns the new value."""
-        value = change(self.get(ref))
-        self.put(ref, value)
+    def modify(self, ref: Ref[T], change: Callable[[T], T], *, force: bool = False) -> T:
+        """Replaces an object's value by a function of it, and returns the new value. See `put`."""
+        value = change(self._get_to_replace(ref))
+        self.put(ref, value, force=force)
         return value
 
     def delete(self, ref: Ref[Any], *, force: bool = False) -> None:
@@ -211,7 +227,7 @@ class Transaction(View):
         return Ref(target, id)
 
     def _add_member(self, table: Table[T], member: Ref[T]) -> None:
-        self.get(member)  # Refuses an object of another type.
+        self._get_to_replace(member)  # Refuses an object of another type.
         misfit = self._first_misfit(table, [member.id])
         if misfit and not self._is_read_whole(member):
             misfit = None  # The keys may differ just because this class lacks their fields.
@@ -219,11 +235,19 @@ class Transaction(View):
             raise WrongTypeError(
                 f"Cannot add object {member.id}: __post_init__ changes its key in"
                 f" {', '.join(misfit.paths)}, and other stored fields too. To store all of that,"
-                f" and discard what was stored there, first call {FORCED_PUT}"
+                f" and discard what was stored there, first call {FORCED_MEND}"
             )
         self._call("tableAdd", table=table.id, member=member.id)
         if misfit:
             self._call("put", object=member.id, force=True, **misfit.read)
+
+    def _copy_of(self, ref: Ref[Any]) -> Copy:
+        ((_, copy),) = self._fetch([ref])
+        return copy or _missing(ref)
+
+    def _get_to_replace(self, ref: Ref[T]) -> T:
+        """Like `get`, for a write that will store any key that the class changes."""
+        return cast(T, self._copy_of(ref).read(ref, self._made))
 
     def _is_read_whole(self, ref: Ref[Any]) -> bool:
         try:
@@ -237,14 +261,18 @@ class Transaction(View):
 
         It also fits the fields that are to replace the object, if there are any, to what is stored.
         """
-        ((_, copy),) = self._fetch([ref])
-        stored = (copy or _missing(ref)).stored
+        copy = self._copy_of(ref)
+        stored = copy.stored
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
             original = Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {}))
             if successor is not None:
                 original.fit(successor)
+            if altered := copy.altered(ref):
+                paths = self._changed_keys(ref, altered)
+                if paths and Misfit(ref.id, stored["value"], altered, paths).differs_only_in_keys():
+                    return stored["value"]  # Its class loses nothing but the keys that it mends.
             return original.as_read()
         except WrongTypeError as error:
             raise WrongTypeError(f"Cannot change object {ref.id}: {error}") from None

@@ -93,6 +93,38 @@ class TableKeysTest(unittest.TestCase):
         self.db.write(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
         self.db.add_index(table, BY_NUMBER)
 
+    def test_a_member_whose_key_its_class_changes_is_refused_until_it_is_modified(self):
+        table, member = self.table_of(Drawing, LOWER_CASE)
+        self.assertEqual(self.db.read(lambda view: view.get(member)).number, "D-1")
+        self.db.add_index(Table(Document, table.id), BY_NUMBER)
+        for read in lambda view: view.get(member), lambda view: view.find(member):
+            self.assertRaisesRegex(WrongTypeError, "number.*tx.modify", self.db.read, read)
+        self.db.write(lambda tx: tx.modify(member, lambda same: same))
+        self.assert_is_found_by_its_number(table, member)
+
+    def test_mending_a_key_changes_another_field_only_by_force(self):
+        @dataclass
+        class Plate:
+            number: str
+            note: str
+
+            def __post_init__(self):
+                self.number, self.note = self.number.upper(), self.note.strip()
+
+        table, member = self.table_of(Plate, Document("Plate", {"number": "p", "note": " x "}))
+        self.db.add_index(Table(Document, table.id), BY_NUMBER)
+        with self.assertRaisesRegex(WrongTypeError, "note|number"):
+            self.db.write(lambda tx: tx.modify(member, lambda same: same))
+        self.db.write(lambda tx: tx.modify(member, lambda same: same, force=True))
+        self.assert_is_found_by_its_number(table, member)
+
+    def test_a_class_may_lack_an_indexed_field_and_change_others(self):
+        table, member = self.table_of(Drawing, LOWER_CASE.replace(scale=50))
+        self.db.add_index(Table(Document, table.id), KeyIndex({"scale": int}))
+        self.assertEqual(self.db.read(lambda view: view.get(member)).number, "D-1")
+        self.db.add_index(Table(Document, table.id), BY_NUMBER)
+        self.assertRaises(WrongTypeError, self.db.read, lambda view: view.get(member))
+
     def test_an_object_that_is_read_in_part_joins_with_all_its_fields(self):
         table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
         ref = self.db.update(lambda tx: tx.create(LOWER_CASE.replace(scale=50)))

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.keelson.client.Decoder;
 import dev.keelson.objects.Document;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.WrongTypeException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,10 @@ record PrintedObject(long stamp, String text) {
     try {
       Document document = Documents.read(bytes);
       object.put("type", document.type()).set("value", JsonValues.toJson(document.fields()));
+      long table = DocumentTable.tableOf(bytes);
+      if (table != 0) {
+        object.put("table", table);
+      }
     } catch (WrongTypeException e) {
       object.put("bytes", bytes).put("why", e.getMessage());
     }

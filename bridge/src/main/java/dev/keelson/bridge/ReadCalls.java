@@ -7,6 +7,7 @@ import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentIndex;
 import dev.keelson.objects.DocumentTable;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
@@ -44,7 +45,10 @@ final class ReadCalls {
           Json.object().put("has", call.table().has(view, call.declaration("index")));
       case "tableChangedKeys" -> {
         var index = call.has("index") ? call.declaration("index") : null;
-        var fields = call.table().changedKeys(view, call.ref("object"), call.document(), index);
+        var fields =
+            call.has("table")
+                ? call.table().changedKeys(view, call.ref("object"), call.document(), index)
+                : DocumentTable.changedKeysOfMember(view, call.ref("object"), call.document());
         yield Json.object("fields", Json.MAPPER.valueToTree(fields));
       }
       case "tableQuery" -> queries.begin(call);

@@ -152,6 +152,11 @@ public final class DocumentTable {
     table = new Table<>(Documents.ANY, id);
   }
 
+  /** The id of the table that a stored object is a member of, or 0. */
+  public static long tableOf(byte[] stored) {
+    return Membership.tableOf(stored);
+  }
+
   /** The same table, for queries that only an index with these fields and types may answer. */
   public DocumentTable using(Declaration index) {
     return new DocumentTable(id, index.spec());
@@ -194,6 +199,19 @@ public final class DocumentTable {
     } else if (index == null && Membership.tableOf(stored) != 0) {
       return List.of();
     }
+    return changedKeys(indexes, stored, value);
+  }
+
+  /** The same for a member of any table, in the indexes that it is in. Otherwise it is empty. */
+  public static List<String> changedKeysOfMember(
+      ObjectView view, Ref<Document> object, Document value) {
+    return view.raw().get(object.id()) instanceof byte[] stored && Membership.tableOf(stored) != 0
+        ? changedKeys(
+            new DocumentTable(Membership.tableOf(stored)).definition(view).ready(), stored, value)
+        : List.of();
+  }
+
+  private static List<String> changedKeys(List<IndexSpec> indexes, byte[] stored, Document value) {
     byte[] read = value.encode();
     return indexes.stream()
         .filter(each -> !each.hasSameKeysIn(stored, read))

@@ -272,8 +272,8 @@ public final class Keelson implements AutoCloseable {
    * queries can use the index. If it is cut short, call it again.
    *
    * @throws dev.keelson.client.ConstraintException if the members break it. It is then not added
-   * @throws IllegalArgumentException if the record's constructor changes a member's stored key. Put
-   *     that member again first
+   * @throws IllegalArgumentException if the record's constructor changes a member's stored key.
+   *     Call {@code modify} on that member first
    * @throws dev.keelson.client.DatabaseReplacedException if the database is restored meanwhile. So
    *     do {@link #dropIndex}, {@link #copy} and {@link #discardCopy}
    */

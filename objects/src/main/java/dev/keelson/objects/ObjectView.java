@@ -7,6 +7,14 @@ import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.view.OfflineView;
+import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.objects.internal.codec.AlteredMember;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,10 +58,19 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
    * than {@code Map.copyOf(map)}.
    *
    * @throws NoSuchObjectException if it was deleted; {@link #find} allows for that
-   * @throws WrongTypeException if it is not a {@code T}
+   * @throws WrongTypeException if it is not a {@code T}, or is a table's member whose constructor
+   *     changes an indexed field. {@link ObjectTransaction#modify} mends that
    */
   public final <T> T get(Ref<T> ref) {
-    T value = decoded(ref);
+    return existing(ref, decoded(ref, true));
+  }
+
+  /** Like {@link #get}, for a write that will store any key that the constructor changes. */
+  final <T> T getToReplace(Ref<T> ref) {
+    return existing(ref, decoded(ref, false));
+  }
+
+  private <T> T existing(Ref<T> ref, @Nullable T value) {
     if (value == null) {
       throw missing(ref);
     }
@@ -62,7 +79,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** The object's value, or empty if it was deleted. */
   public final <T> Optional<T> find(Ref<T> ref) {
-    return Optional.ofNullable(decoded(ref));
+    return Optional.ofNullable(decoded(ref, true));
   }
 
   /** Like {@link #get} for each, in order, with what is not cached fetched in batches. */
@@ -156,13 +173,35 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   /** The caller holds the guard's lock. */
   void beforeQuery() {}
 
-  private <T> @Nullable T decoded(Ref<T> ref) {
+  private <T> @Nullable T decoded(Ref<T> ref, boolean checksKeys) {
     beforeReading(ref);
     try {
-      return ref.codec().get(view(), ref.id());
+      Object entry = ref.codec().entry(view(), ref.id());
+      if (entry instanceof AlteredMember member && checksKeys) {
+        definitionOf(member.table()).ifPresent(member::checkKeys);
+      }
+      return entry == null ? null : ref.codec().valueIn(entry);
     } catch (WrongTypeException e) {
       throw WrongType.at(e, "Cannot read " + ref);
     }
+  }
+
+  /** Empty offline, if it is not cached. No query of that table is answered then. */
+  final Optional<TableDefinition> definitionOf(long table) {
+    try (var held = guard.lock()) {
+      return Optional.of(TableReader.of(view()).definitionFor(table, IndexSpec.MEMBERS));
+    } catch (UnavailableException notCached) {
+      if (isOffline(view())) {
+        return Optional.empty();
+      }
+      throw notCached;
+    }
+  }
+
+  private static boolean isOffline(View view) {
+    return view instanceof OverlayView edits
+        ? isOffline(edits.below())
+        : view instanceof OfflineView || (view instanceof Draft edit && edit.isOffline());
   }
 
   /** The caller holds the guard's lock. */

@@ -88,7 +88,7 @@ public final class Table<T> implements Handle {
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
     try (var held = tx.guard.lock()) {
-      List<IndexSpec> indexes = readyIndexes(tx);
+      List<IndexSpec> indexes = tx.definitionOf(id).map(TableDefinition::ready).orElse(List.of());
       byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
       if (Membership.tableOf(stored) == 0) {
@@ -102,7 +102,7 @@ public final class Table<T> implements Handle {
     byte[] read = members.asRead(stored);
     if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, read))) {
       try {
-        T value = tx.get(member);
+        T value = tx.getToReplace(member);
         byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
         if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
           tx.put(member, value);
@@ -110,18 +110,6 @@ public final class Table<T> implements Handle {
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
       }
-    }
-  }
-
-  /** None in an offline edit that lacks the definition. */
-  private List<IndexSpec> readyIndexes(ObjectTransaction tx) {
-    try {
-      return TableReader.of(tx.view()).definitionFor(id, IndexSpec.MEMBERS).ready();
-    } catch (UnavailableException notCached) {
-      if (tx.view() instanceof Draft edit && edit.isOffline()) {
-        return List.of();
-      }
-      throw notCached;
     }
   }
 

@@ -11,7 +11,10 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A member's key is the one that the record which declared the index reads. */
 class TableKeysTest {
@@ -312,7 +315,7 @@ class TableKeysTest {
     store(plates, new Plate("p"));
     store(plates, new GradedPlate("q", "B"));
     assertThatThrownBy(() -> db.addIndex(plates, byGrade))
-        .hasMessageContaining("tx.put(member, tx.get(member))");
+        .hasMessageContaining("tx.modify(member, same -> same)");
 
     db.write(tx -> plates.all(tx).forEach(member -> tx.put(member, tx.get(member))));
     db.addIndex(plates, byGrade);
@@ -333,13 +336,105 @@ class TableKeysTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aKeyIsFoundAsAConstructorChangesIt() {
+  void aMemberWhoseKeyItsConstructorChangesIsRefusedUntilItIsModified() {
     var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
     Table<CapitalDrawing> drawings =
         db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
-    store(drawings, new OlderDrawing("d-1"));
-    assertThat(found(view -> drawings.where(view, byNumber, "D-1"))).hasSize(1);
+    for (int i = 0; i < 2; i++) { // By reflection, and then by method handles.
+      Ref<CapitalDrawing> member =
+          store(drawings, new OlderDrawing("d-" + i)).as(CapitalDrawing.class);
+      assertIsRefused(member);
+      assertThatThrownBy(() -> db.read(view -> view.find(member))).hasMessageContaining("modify");
+      try (var session = db.edit()) {
+        assertThatThrownBy(() -> session.write("read", tx -> tx.get(member)))
+            .hasMessageContaining("modify");
+      }
+      db.write(tx -> tx.modify(member, same -> same));
+      String number = db.read(view -> view.get(member)).number();
+      assertThat(found(view -> drawings.where(view, byNumber, number))).containsExactly(member);
+      db.write(
+          tx -> Stream.generate(() -> new CapitalDrawing("x")).limit(1500).forEach(tx::create));
+    }
+  }
+
+  @Test
+  void itIsRefusedOnlyWhileTheFieldIsIndexed() {
+    var byNumber = KeyIndex.of(OlderDrawing.class, "number", String.class);
+    Table<OlderDrawing> drawings = db.update(tx -> tx.createTable(OlderDrawing.class));
+    Ref<CapitalDrawing> member = store(drawings, new OlderDrawing("d-1")).as(CapitalDrawing.class);
+    assertThat(db.read(view -> view.get(member)).number()).isEqualTo("D-1");
+    db.addIndex(drawings, byNumber);
+    assertIsRefused(member);
+    db.dropIndex(drawings, byNumber);
+    assertThat(db.read(view -> view.get(member)).number()).isEqualTo("D-1");
+  }
+
+  record Hanger(String note, List<OlderDrawing> drawings, int[] decks, double load) {}
+
+  @Test
+  @SuppressWarnings("UnusedMethod") // Reads call the constructors.
+  void onlyAChangeOfAKeyCountsAtAnyDepthAndHoweverLittleIsRead() {
+    @StoredAs("Hanger")
+    record Nested(List<CapitalDrawing> drawings) {}
+    @StoredAs("Hanger")
+    record InPlace(int[] decks) {
+      InPlace {
+        decks[0]++;
+      }
+    }
+    @StoredAs("Hanger")
+    record Supplied(@MayBeAbsent @Nullable String grade) {
+      Supplied {
+        grade = grade == null ? "A" : grade;
+      }
+    }
+    @StoredAs("Hanger")
+    record Harmless(String note, int[] decks, float load, @MayBeAbsent Set<String> tags) {
+      Harmless {
+        note = note.strip();
+        Arrays.sort(decks);
+      }
+    }
+    Table<Hanger> hangers =
+        db.update(
+            tx ->
+                tx.createTable(
+                    Hanger.class,
+                    KeyIndex.of(Hanger.class, "drawings.number", String.class),
+                    KeyIndex.of(Hanger.class, "decks", Integer.class),
+                    KeyIndex.of(Hanger.class, "load", Double.class)));
+    db.addIndex(as(hangers, Supplied.class), KeyIndex.of(Supplied.class, "grade", String.class));
+    var drawings = List.of(new OlderDrawing("d-1"));
+    Ref<Hanger> member = store(hangers, new Hanger(" x ", drawings, new int[] {2, 1}, Math.PI));
+    assertIsRefused(member.as(Nested.class));
+    assertIsRefused(member.as(InPlace.class));
+    assertIsRefused(member.as(Supplied.class));
+    assertThat(db.read(view -> view.get(member.as(Harmless.class))).note()).isEqualTo("x");
+  }
+
+  @Test
+  void offlineItIsRefusedOnceItsTableIsCached(@TempDir Path folder) {
+    var byNumber = KeyIndex.of(OlderDrawing.class, "number", String.class);
+    Table<OlderDrawing> drawings = db.update(tx -> tx.createTable(OlderDrawing.class, byNumber));
+    Ref<OlderDrawing> older = db.update(tx -> tx.createApart(new OlderDrawing("d-1")));
+    db.write(tx -> drawings.add(tx, older));
+    Ref<CapitalDrawing> member = older.as(CapitalDrawing.class);
+    var options = database.options().withCacheFile(folder.resolve("cache"));
+    try (Keelson laptop = Keelson.of(database.connect(options))) {
+      laptop.read(view -> view.raw().get(member.id()));
+      assertThat(laptop.offline().get(member).number()).isEqualTo("D-1");
+      try (var session = laptop.edit()) {
+        assertThat(session.offline().get(member).number()).isEqualTo("D-1");
+      }
+      laptop.read(view -> drawings.all(view).toList());
+      assertThatThrownBy(() -> laptop.offline().get(member)).hasMessageContaining("modify");
+    }
+  }
+
+  private void assertIsRefused(Ref<?> member) {
+    assertThatThrownBy(() -> db.read(view -> view.get(member)))
+        .isInstanceOf(WrongTypeException.class)
+        .hasMessageContaining("tx.modify(member, same -> same)");
   }
 
   private <T> List<Ref<T>> found(Function<ObjectView, Stream<Ref<T>>> query) {

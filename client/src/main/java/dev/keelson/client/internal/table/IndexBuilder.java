@@ -299,7 +299,7 @@ public final class IndexBuilder {
     if (!spec.hasSameKeysIn(stored, read)) {
       throw new IllegalArgumentException(
           ("Object %d does not fit the %s: its record's constructor changes the stored key, or supplies"
-                  + " an absent one. Store that with tx.put(member, tx.get(member)) for each member, and call"
+                  + " an absent one. Store that with tx.modify(member, same -> same) for each member, and call"
                   + " addIndex again.")
               .formatted(member, spec));
     }

@@ -67,6 +67,10 @@ public class OverlayView extends BaseView {
     this.overlay = overlay;
   }
 
+  public BaseView below() {
+    return below;
+  }
+
   @Override
   public void locate(long id, Need need) {
     Written written = need == Need.VERSION ? null : overlay.find(id);

@@ -10,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +62,15 @@ public final class RecordAccess {
   /** Reads the fields and constructs the record. It throws whatever the constructor does. */
   Object read(Decoding in) throws Throwable {
     MethodHandle handle = reader;
-    return handle != null ? (Object) handle.invokeExact(in) : readByReflection(in);
+    return handle != null && in.arguments == null ? (Object) handle.invokeExact(in) : readByReflection(in);
   }
 
   void write(Encoding out, Object record) throws Throwable {
     MethodHandle handle = writer;
-    if (handle != null) {
+    if (out.arguments != null) {
+      @Nullable Object[] given = Objects.requireNonNull(out.arguments.get(record));
+      fields.forEach(field -> field.writeObject(out, given[field.index()]));
+    } else if (handle != null) {
       handle.invokeExact(out, record);
     } else {
       writeByReflection(out, record);
@@ -74,7 +78,7 @@ public final class RecordAccess {
   }
 
   private Object readByReflection(Decoding in) throws Throwable {
-    if (fields.size() <= MOST_FIELDS && ++reads > USES_BY_REFLECTION) {
+    if (reader == null && fields.size() <= MOST_FIELDS && ++reads > USES_BY_REFLECTION) {
       reader = makeReader();
     }
     @Nullable Object[] values = new Object[constructor.getParameterCount()];
@@ -85,7 +89,13 @@ public final class RecordAccess {
       values[fields.size()] = binding.readUnknownFields(in);
     }
     try {
-      return constructor.newInstance(values);
+      if (in.arguments == null) {
+        return constructor.newInstance(values);
+      }
+      @Nullable Object[] given = AlteredMember.snapshot(values);
+      Object record = constructor.newInstance(values);
+      in.arguments.put(record, given);
+      return record;
     } catch (InvocationTargetException e) {
       throw e.getTargetException();
     }

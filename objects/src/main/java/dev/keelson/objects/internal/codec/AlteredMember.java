@@ -1,0 +1,77 @@
+package dev.keelson.objects.internal.codec;
+
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.objects.WrongTypeException;
+import java.lang.reflect.Array;
+import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cache keeps for a table's member whose constructors change what they are given. Keys
+ * come only from stored bytes, so a program must not see one that a query would miss. Which fields
+ * are keys depends on the table's indexes at the time of each read.
+ */
+public final class AlteredMember {
+  /** What the cache would keep otherwise. */
+  final Object entry;
+
+  private final long table;
+
+  /** The value before and after its constructors. Both lack what the program does not declare. */
+  private final byte[] given;
+
+  private final byte[] constructed;
+
+  /** The last definition in which it kept its keys. A race only repeats work. */
+  private @Nullable TableDefinition accepted;
+
+  AlteredMember(Object entry, byte[] stored, byte[] given, byte[] constructed) {
+    this.entry = entry;
+    this.table = Membership.tableOf(stored);
+    this.given = given;
+    this.constructed = constructed;
+  }
+
+  /** A constructor's arguments, safe from what it does to an array or an {@code EnumSet}. */
+  static @Nullable Object[] snapshot(@Nullable Object[] arguments) {
+    @Nullable Object[] copies = arguments.clone();
+    for (int i = 0; i < copies.length; i++) {
+      if (arguments[i] instanceof EnumSet<?> set) {
+        copies[i] = set.clone();
+      } else if (arguments[i] instanceof Object array && array.getClass().isArray()) {
+        int length = Array.getLength(array);
+        Object copy = Array.newInstance(array.getClass().getComponentType(), length);
+        System.arraycopy(array, 0, copy, 0, length);
+        copies[i] = copy;
+      }
+    }
+    return copies;
+  }
+
+  public long table() {
+    return table;
+  }
+
+  long extraBytes() {
+    return (long) given.length + constructed.length;
+  }
+
+  /** Refuses it if its constructors change a key in one of these indexes. */
+  @SuppressWarnings("ReferenceEquality") // The cache decodes each version of a definition once.
+  public void checkKeys(TableDefinition definition) {
+    if (definition == accepted) {
+      return;
+    }
+    for (IndexSpec index : definition.ready()) {
+      if (!index.hasSameKeysIn(given, constructed)) {
+        throw new WrongTypeException(
+            ("its record's constructor changes its key in the %s, so a query by the key that you"
+                    + " would see misses it. Store that key with tx.modify(member, same -> same)")
+                .formatted(index));
+      }
+    }
+    accepted = definition;
+  }
+}
