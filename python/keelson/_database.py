@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Self, TypeVar
 
+from ._binding import objects_of
 from ._codec import Json
 from ._copies import Copies
 from ._handles import Query, Ref, Table, checked
@@ -88,6 +89,11 @@ class Database:
         if table.target is not Document:
             self._check_keys(table, declared)
         self._pipe.call("tableAddIndex", table=table.id, index=declared)
+
+    def add_member_types(self, table: Table[Any]) -> None:
+        """Declares a table for its class too. It takes members only as a class that it is for."""
+        records = objects_of(checked(table, Table).target).names
+        self._pipe.call("tableAddMemberTypes", table=table.id, records=records)
 
     def drop_index(self, table: Table[Any], index: TableIndex) -> bool:
         """Tells whether the table had it. If it is cut short, call it again."""

@@ -156,7 +156,7 @@ class Table(Handle, Generic[T]):
 
     def create(self, tx: Transaction, value: T, near: Handle | None = None) -> Ref[T]:
         """Stores a new member."""
-        return tx._create(self.target, value, near, self.id)
+        return tx._create(self.target, value, near, self)
 
     def add(self, tx: Transaction, member: Ref[T]) -> None:
         """Makes an existing object a member, unless it is one.

@@ -239,6 +239,10 @@ class Family(Codec):
         if len(self._by_name) != len(members):
             raise TypeError(f"Two classes of {self._names} have the same stored name")
 
+    @property
+    def names(self) -> list[str]:
+        return list(self._by_name)
+
     def _named(self, name: object) -> RecordCodec:
         if not isinstance(name, str) or name not in self._by_name:
             raise WrongTypeError(f"its type is {name}, not {self._names}")
@@ -283,6 +287,10 @@ class Family(Codec):
 
 class Documents:
     """Reads and writes objects of any type, as a `Family` does those of its own."""
+
+    @property
+    def names(self) -> list[str]:
+        return []
 
     def read_object(self, name: str, fields: Json, reading: Reading) -> Document:
         return Document(name, ANY.decode(fields, reading))

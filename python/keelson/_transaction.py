@@ -131,6 +131,13 @@ def _missing(ref: Ref[Any]) -> NoReturn:
     )
 
 
+def _joining(table: Table[Any] | None) -> dict[str, Json]:
+    """The arguments that name a new member's table, and the records that the program expects."""
+    if table is None:
+        return {}
+    return {"table": checked(table, Table).id, "records": objects_of(table.target).names}
+
+
 def _as_new(target: type[T], value: T) -> tuple[str, Json]:
     name, fields = objects_of(target).write_object(value)
     keep_nested_blanks(fields)
@@ -150,11 +157,11 @@ class Transaction(View):
         """Stores new objects, or members of a table, in few calls. A refusal aborts all."""
         written = [_as_new(target, value) for value in values]
         new = [{"type": name, "value": fields} for name, fields in written]
-        table_id = None if table is None else checked(table, Table).id
+        joining = _joining(table)
         ids: list[int] = []
         while batch := new[len(ids) : len(ids) + _NEW_OBJECTS_A_CALL]:
             try:
-                ids += self._call("createAll", values=batch, table=table_id)["objects"]
+                ids += self._call("createAll", values=batch, **joining)["objects"]
             except (LimitExceededError, ValueError):
                 self._call("cancel")  # A line that cannot be read never reaches its transaction.
                 raise
@@ -192,9 +199,9 @@ class Transaction(View):
 
     def create_table(self, target: type[T], *indexes: TableIndex) -> Table[T]:
         """Makes an empty table with these indexes. Keep it in a field or a root."""
-        objects_of(target)
+        records = objects_of(target).names
         declared = [index._declared_for(target) for index in indexes]
-        return Table(target, self._call("tableCreate", indexes=declared)["object"])
+        return Table(target, self._call("tableCreate", indexes=declared, records=records)["object"])
 
     def create_set(self, target: type[T]) -> RefSet[T]:
         objects_of(target)
@@ -215,10 +222,12 @@ class Transaction(View):
         """Says why, in up to 1,000 characters, for the history."""
         self._call("message", text=message)
 
-    def _create(self, target: type[T], value: T, near: Handle | None, table: int | None) -> Ref[T]:
+    def _create(
+        self, target: type[T], value: T, near: Handle | None, table: Table[T] | None
+    ) -> Ref[T]:
         name, fields = _as_new(target, value)
         near_id = None if near is None else checked(near, Handle).id
-        answer = self._call("create", type=name, value=fields, near=near_id, table=table)
+        answer = self._call("create", type=name, value=fields, near=near_id, **_joining(table))
         return self._created(target, answer["object"], fields)
 
     def _created(self, target: type[T], id: int, fields: Json) -> Ref[T]:
@@ -237,7 +246,7 @@ class Transaction(View):
                 f" {', '.join(misfit.paths)}, and other stored fields too. To store all of that,"
                 f" and discard what was stored there, first call {FORCED_MEND}"
             )
-        self._call("tableAdd", table=table.id, member=member.id)
+        self._call("tableAdd", member=member.id, **_joining(table))
         if misfit:
             self._call("put", object=member.id, force=True, **misfit.read)
 

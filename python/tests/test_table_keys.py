@@ -176,6 +176,21 @@ class TableKeysTest(unittest.TestCase):
         self.db.add_index(table, BY_NUMBER)
         self.assertLess(tracemalloc.get_traced_memory()[1], 100 << 20)
 
+    def test_a_table_takes_another_class_only_once_it_is_declared_for_that(self):
+        tray = make_dataclass("Tray", [("width", int)])
+        table = Table(tray, self.db.update(lambda tx: tx.create_table(Drawing)).id)
+        joins = (
+            lambda tx: table.create(tx, tray(1)),
+            lambda tx: table.add(tx, tx.create(tray(1))),
+            lambda tx: tx.create_all(tray, [tray(1)], table),
+        )
+        for join in joins:
+            self.assertRaisesRegex(WrongTypeError, "Drawing.*Tray", self.db.write, join)
+        self.db.add_member_types(table)
+        for join in joins:
+            self.db.write(join)
+        self.assertEqual(self.db.read(lambda view: len(list(view.query(table.all())))), 3)
+
     def test_adding_a_member_again_changes_nothing(self):
         table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
         ref = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))

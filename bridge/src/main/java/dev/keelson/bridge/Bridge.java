@@ -125,6 +125,13 @@ public final class Bridge {
                 call.table().addIndex(db, call.declaration("index"));
                 return Json.object();
               });
+      case "tableAddMemberTypes" ->
+          answerLater(
+              call,
+              () -> {
+                call.table().addMemberTypes(db, call.texts("records"));
+                return Json.object();
+              });
       case "tableDropIndex" ->
           answerLater(
               call,

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
+import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ record ProgramCall(long id, String op, JsonNode arguments) {
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
-          types defaults cursor indexes at values announce\
+          types defaults cursor indexes at values announce records\
           """
               .split(" "));
 
@@ -85,6 +86,18 @@ record ProgramCall(long id, String op, JsonNode arguments) {
 
   DocumentTable table() {
     return new DocumentTable(number("table"));
+  }
+
+  /** The table, which must take the call's records, if it names any. */
+  DocumentTable tableToJoin(ObjectView view) {
+    if (!records().isEmpty()) {
+      table().checkTakes(view, records());
+    }
+    return table();
+  }
+
+  List<String> records() {
+    return has("records") ? texts("records") : List.of();
   }
 
   /** The table of a query, bound to the index's types if the query gives them. */

@@ -7,7 +7,6 @@ import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentIndex;
 import dev.keelson.objects.DocumentTable;
-import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;

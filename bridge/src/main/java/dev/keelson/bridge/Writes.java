@@ -24,7 +24,8 @@ final class Writes {
         call.documents("values").forEach(value -> ids.add(create(tx, call, value)));
         yield Json.object("objects", ids);
       }
-      case "tableCreate" -> created(DocumentTable.create(tx, call.declarations("indexes")));
+      case "tableCreate" ->
+          created(DocumentTable.create(tx, call.declarations("indexes"), call.records()));
       case "indexCreate" -> created(DocumentIndex.create(tx, call.text("keyType")));
       case "setCreate" -> created(Documents.createSet(tx).id());
       case "sumCreate" -> created(tx.createSum().id());
@@ -38,7 +39,7 @@ final class Writes {
   private static long create(ObjectTransaction tx, ProgramCall call, Document value) {
     Handle near = call.has("near") ? call.ref("near") : null;
     return call.has("table")
-        ? call.table().createMember(tx, value, near).id()
+        ? call.tableToJoin(tx).createMember(tx, value, near).id()
         : Documents.create(tx, value, near).id();
   }
 
@@ -68,7 +69,7 @@ final class Writes {
       case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));
       case "indexRemove" -> ReadCalls.index(tx, call).remove(tx, call.value("key"));
       case "indexDelete" -> ReadCalls.index(tx, call).delete(tx);
-      case "tableAdd" -> call.table().add(tx, call.ref("member"));
+      case "tableAdd" -> call.tableToJoin(tx).add(tx, call.ref("member"));
       case "tableRemove" -> call.table().remove(tx, call.ref("member"));
       case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));
       case "setRemove" -> Documents.set(call.number("set")).remove(tx, call.ref("member"));

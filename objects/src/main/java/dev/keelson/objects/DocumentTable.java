@@ -164,7 +164,22 @@ public final class DocumentTable {
 
   /** Like {@link ObjectTransaction#createTable}. It returns the id. */
   public static long create(ObjectTransaction tx, List<Declaration> indexes) {
-    return tx.createTable(indexes.stream().map(Declaration::spec).toList());
+    return create(tx, indexes, List.of());
+  }
+
+  /** The same, for the records with these stored names. Given none, it takes any. */
+  public static long create(ObjectTransaction tx, List<Declaration> indexes, List<String> records) {
+    return tx.createTable(indexes.stream().map(Declaration::spec).toList(), records);
+  }
+
+  /** See {@link Keelson#addMemberTypes}. */
+  public void addMemberTypes(Keelson db, List<String> records) {
+    TableDefinition.addRecords(db.raw(), id, records);
+  }
+
+  /** Refuses a program whose members are these records, if the table is for none of them. */
+  public void checkTakes(ObjectView view, List<String> records) {
+    table.checkTakes(definition(view), records);
   }
 
   /** See {@link Keelson#addIndex}. */

@@ -17,6 +17,7 @@ import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
+import dev.keelson.client.internal.table.TableDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -279,6 +280,15 @@ public final class Keelson implements AutoCloseable {
    */
   public <T> void addIndex(Table<T> table, TableIndex<T> index) {
     IndexBuilder.add(database, table.id(), index.spec, table.members()::asRead);
+  }
+
+  /**
+   * Declares a table for the records of {@code T} too. A table takes members only from a program
+   * whose type has one of the records that it was created or declared for. One from release 0.6.0
+   * or earlier takes any until this is first called, and one of format 1 always does.
+   */
+  public <T> void addMemberTypes(Table<T> table) {
+    TableDefinition.addRecords(database, table.id(), table.members().recordNames());
   }
 
   /** Drops an index, and tells whether the table had it. If it is cut short, call it again. */

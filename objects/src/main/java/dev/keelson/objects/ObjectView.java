@@ -1,19 +1,17 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.Offline;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
-import dev.keelson.client.UnavailableException;
-import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.txn.Draft;
-import dev.keelson.client.internal.view.OfflineView;
-import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.objects.internal.codec.AlteredMember;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -191,17 +189,11 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     try (var held = guard.lock()) {
       return Optional.of(TableReader.of(view()).definitionFor(table, IndexSpec.MEMBERS));
     } catch (UnavailableException notCached) {
-      if (isOffline(view())) {
+      if (Offline.is(view())) {
         return Optional.empty();
       }
       throw notCached;
     }
-  }
-
-  private static boolean isOffline(View view) {
-    return view instanceof OverlayView edits
-        ? isOffline(edits.below())
-        : view instanceof OfflineView || (view instanceof Draft edit && edit.isOffline());
   }
 
   /** The caller holds the guard's lock. */

@@ -1,18 +1,17 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.DuplicateKeyException;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,6 +52,11 @@ public final class Table<T> implements Handle {
   private final ObjectCodec<T> members;
   private final long id;
 
+  /**
+   * Whether the table is known to take its members. That stays so, and a race only repeats work.
+   */
+  private boolean takesMembers;
+
   Table(ObjectCodec<T> members, long id) {
     this.members = members;
     this.id = id;
@@ -67,13 +71,20 @@ public final class Table<T> implements Handle {
     return members;
   }
 
-  /** Stores a record as a new member. */
+  /**
+   * Stores a record as a new member.
+   *
+   * @throws WrongTypeException if the table is declared for none of the records of {@code T}. See
+   *     {@link Keelson#addMemberTypes}
+   */
   public Ref<T> create(ObjectTransaction tx, T value) {
+    checkTakesMembers(tx);
     return tx.create(members, Marks.with(members.encode(value), id), tx.creator()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
   public Ref<T> create(ObjectTransaction tx, T value, Handle near) {
+    checkTakesMembers(tx);
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
@@ -87,6 +98,7 @@ public final class Table<T> implements Handle {
    * @throws IllegalArgumentException if it is in another table
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
+    checkTakesMembers(tx);
     try (var held = tx.guard.lock()) {
       List<IndexSpec> indexes = tx.definitionOf(id).map(TableDefinition::ready).orElse(List.of());
       byte[] stored = tx.view().get(object.id());
@@ -94,6 +106,23 @@ public final class Table<T> implements Handle {
       if (Membership.tableOf(stored) == 0) {
         storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
       }
+    }
+  }
+
+  private void checkTakesMembers(ObjectTransaction tx) {
+    if (!takesMembers && tx.definitionOf(id).orElse(null) instanceof TableDefinition definition) {
+      checkTakes(definition, members.recordNames());
+      takesMembers = true;
+    }
+  }
+
+  /** One record in common is enough, since a later program may have more subtypes. */
+  void checkTakes(TableDefinition definition, List<String> records) {
+    if (!definition.records().isEmpty() && Collections.disjoint(definition.records(), records)) {
+      throw new WrongTypeException(
+          ("%s is for %.200s, and not for %.200s. Declare it with the right type, or if it is to"
+                  + " hold both, call addMemberTypes once")
+              .formatted(this, definition.records(), records));
     }
   }
 

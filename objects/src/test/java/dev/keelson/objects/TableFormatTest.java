@@ -67,6 +67,18 @@ class TableFormatTest {
   }
 
   @Test
+  void soIsTheOneThatNamesItsRecords() {
+    assertThat(layout())
+        .isEqualToIgnoringWhitespace(
+            """
+            {"format": 2.1, "records": ["Drawing"], "indexes": [
+              {"kind": "PLAIN", "restricts": false, "state": "READY", "fields": [], "roots": []},
+              {"kind": "PLAIN", "restricts": false, "state": "READY",
+               "fields": [{"path": "number", "order": "VALUE", "type": "TEXT"}], "roots": []}]}
+            """);
+  }
+
+  @Test
   void aLaterFormatIsRefused() {
     rewrite(db, drawings.id(), fields -> fields.put("format", 3));
     assertThatThrownBy(() -> addOlder("D-1")).hasMessageContaining("needs a later release");
@@ -190,7 +202,7 @@ class TableFormatTest {
         db,
         table,
         fields -> {
-          fields.remove("format");
+          fields.remove(List.of("format", "records"));
           fields.withArrayProperty("indexes").removeIf(index -> !index.has("roots"));
           fields
               .findParents("path")

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which objects a table, its streams and its followers have. */
 @Timeout(60)
@@ -191,13 +190,37 @@ class TableMembersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It looks like a program that has only later subtypes",
-      withExceptions = AssertionError.class)
   void aRootOfAnotherTypeAddsNoMember() {
     db.write(tx -> tx.setRoot(CURRENT, cables));
     var mistaken = Root.ofTable(CURRENT.name(), Tray.class);
     assertThatThrownBy(() -> db.write(tx -> tx.root(mistaken).create(tx, new Tray(riser))))
+        .isInstanceOf(WrongTypeException.class)
+        .hasMessageContainingAll("Cable", "Tray", "addMemberTypes");
+    assertThatThrownBy(() -> db.write(tx -> tx.root(mistaken).add(tx, tx.create(new Tray(riser)))))
+        .isInstanceOf(WrongTypeException.class);
+  }
+
+  @Test
+  void norDoesItInAnEditAfterANewIndexOrInACopy() {
+    db.addIndex(cables, DECK.unique());
+    db.dropIndex(cables, DECK);
+    Ref<Ship> ship = db.update(tx -> tx.create(new Ship(cables)));
+    Ref<Ship> copy = db.copy(ship, Root.of("copy", Ship.class), Shared.NOTHING);
+    for (Table<Cable> table : List.of(cables, db.read(view -> view.get(copy)).cables())) {
+      Table<Tray> trays = Root.ofTable("any", Tray.class).handle(table.id());
+      try (var session = db.edit()) {
+        assertThatThrownBy(() -> session.write("add", tx -> trays.create(tx, new Tray(riser))))
+            .isInstanceOf(WrongTypeException.class);
+      }
+    }
+  }
+
+  @Test
+  void aTableThatNamesNoRecordsTakesAnyUntilItIsDeclared() {
+    long id = db.update(tx -> DocumentTable.create(tx, List.of()));
+    db.write(tx -> Root.ofTable("any", Tray.class).handle(id).create(tx, new Tray(riser)));
+    db.addMemberTypes(Root.ofTable("any", Tray.class).handle(id));
+    assertThatThrownBy(() -> db.write(tx -> CURRENT.handle(id).create(tx, RISER)))
         .isInstanceOf(WrongTypeException.class);
   }
 
@@ -217,8 +240,9 @@ class TableMembersTest {
   }
 
   @Test
-  void aProgramThatHasDroppedTheFirstSubtypeAddsMembers() {
+  void aProgramThatHasDroppedTheFirstSubtypeAddsMembersOnceItHasSaidSo() {
     Table<Fibre> fibres = Root.ofTable("any", Fibre.class).handle(cables.id());
+    db.addMemberTypes(fibres);
     db.write(tx -> fibres.create(tx, new Fibre()));
     db.write(tx -> fibres.add(tx, tx.create(new Fibre())));
     Table<Line> lines = Root.ofTable("any", Line.class).handle(cables.id());

@@ -212,7 +212,11 @@ public final class IndexBuilder {
   private static List<StoredIndex> attach(Transaction tx, long table) {
     Upkeep.bypass(tx);
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
-      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready()).encode());
+      tx.put(
+          table,
+          TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready())
+              .withRecords(loaded.records())
+              .encode());
       Upkeep.noteTable(tx);
     }
     return TableDefinition.read(tx, table).maintained();

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import dev.keelson.client.Creator;
+import dev.keelson.client.Database;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
@@ -8,6 +9,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param users the object that lists the tables with declared references to its members, or 0 if
  *     the definition is {@linkplain #detached detached}
+ * @param records the stored names of the records that it is declared for, in order. If there are
+ *     none it takes any, as it always does in format 1
  */
-public record TableDefinition(TableFormat format, List<StoredIndex> indexes, long users) {
+public record TableDefinition(
+    TableFormat format, List<StoredIndex> indexes, long users, List<String> records) {
+  /** One that takes any record. */
+  public TableDefinition(TableFormat format, List<StoredIndex> indexes, long users) {
+    this(format, indexes, users, List.of());
+  }
+
   /** Writers maintain an index unless it is being dropped. Queries use it only when it is ready. */
   public enum State {
     /**
@@ -118,7 +128,25 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
     return new TableDefinition(
         format,
         ready().stream().map(spec -> new StoredIndex(spec, State.READY, List.of())).toList(),
-        0);
+        0,
+        records);
+  }
+
+  public TableDefinition withRecords(Collection<String> more) {
+    List<String> all = Stream.concat(records.stream(), more.stream()).distinct().sorted().toList();
+    return new TableDefinition(format, indexes, users, all);
+  }
+
+  /** Declares a table for these records too. */
+  public static void addRecords(Database database, long table, Collection<String> records) {
+    database.write(
+        tx -> {
+          TableDefinition old = read(tx, table);
+          if (!old.records.containsAll(records)) {
+            Upkeep.bypass(tx);
+            tx.put(table, old.withRecords(records).encode());
+          }
+        });
   }
 
   public boolean isDetached() {
@@ -174,16 +202,16 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
   }
 
   TableDefinition in(TableFormat other) {
-    return new TableDefinition(other, indexes, users);
+    return new TableDefinition(other, indexes, users, records);
   }
 
   TableDefinition with(StoredIndex index) {
     return new TableDefinition(
-        format, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
+        format, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users, records);
   }
 
   TableDefinition without(StoredIndex index) {
     return new TableDefinition(
-        format, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
+        format, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users, records);
   }
 }

@@ -62,7 +62,9 @@ public final class RecordAccess {
   /** Reads the fields and constructs the record. It throws whatever the constructor does. */
   Object read(Decoding in) throws Throwable {
     MethodHandle handle = reader;
-    return handle != null && in.arguments == null ? (Object) handle.invokeExact(in) : readByReflection(in);
+    return handle != null && in.arguments == null
+        ? (Object) handle.invokeExact(in)
+        : readByReflection(in);
   }
 
   void write(Encoding out, Object record) throws Throwable {

@@ -33,11 +33,19 @@ public final class TableCodec {
    */
   private static final String FENCE = "one of format 2, which needs Keelson 0.6.0 or later";
 
+  /**
+   * Format 2 with the names of the table's records. Only the whole part of a format decides who can
+   * use the table, so release 0.6.0 does, and returns it to format 2 if it changes an index.
+   */
+  private static final double WITH_RECORDS = 2.1;
+
   private TableCodec() {}
 
   static byte[] encode(TableDefinition table) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
-    if (table.format() != TableFormat.UNTYPED) {
+    if (table.format() == TableFormat.TYPED && !table.records().isEmpty()) {
+      table.records().forEach(fields.put("format", WITH_RECORDS).putArray("records")::add);
+    } else if (table.format() != TableFormat.UNTYPED) {
       fields.put("format", table.format().number);
     }
     ArrayNode indexes = fields.putArray("indexes");
@@ -146,7 +154,10 @@ public final class TableCodec {
               ids(index.path("roots"))));
     }
     return new TableDefinition(
-        format, List.copyOf(indexes), fields.has("users") ? id(fields.path("users")) : 0);
+        format,
+        List.copyOf(indexes),
+        fields.has("users") ? id(fields.path("users")) : 0,
+        fields.path("records").valueStream().map(JsonNode::asText).toList());
   }
 
   /** A library that cannot maintain one of a table's indexes must not write its members. */
