@@ -1,5 +1,7 @@
 # A constructor changes a key (partly open)
 
+**What this left open is closed by [keys from stored bytes](decisions/keys-come-from-stored-bytes.md).**
+
 **Found by:** A model review of the code. A record's constructor turns its key to upper case, and another program stores `d-1`. The first reads `D-1`, does not find the member under that, and can store a twin.
 
 **Cause:** Every commit derives the entries from the stored bytes. The constructor is code that only one program has.

@@ -1,4 +1,6 @@
-# A table takes a record of another type (open)
+# A table takes a record of another type
+
+**What this left open is closed by [a table names its records](decisions/a-table-names-its-records.md).**
 
 **How it showed:** It was among the known issues. A program declared the root of a table of cables as one of trays, and added a tray. Other programs then threw on reading that member.
 

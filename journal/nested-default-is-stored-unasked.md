@@ -1,5 +1,7 @@
 # A nested default was stored unasked
 
+**Replaced by [a nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md).**
+
 **Found by** an independent model tester in Python, and a model review of the manual and the journal in Java.
 
 **How it showed.** `replace(valve.flange, bolts=8)` stored the defaults of a newer class, and the older tool could then no longer change the object. Java stored a nested `@MayBeAbsent` field's 0, or an `Optional`'s null, in every write.

@@ -1,5 +1,7 @@
 # A rebuilt nested record lost a newer tool's fields
 
+**Replaced by [a nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md).**
+
 **Found by** a model review of the manual and the journal.
 
 **How it showed.** An older tool wrote `new Fitting(tag, 80, UnknownFields.NONE)` in place of a stored fitting, and its heat number was gone without an error. Python did the same.

@@ -1,5 +1,7 @@
 # Two open bugs of old sets without `@Unordered`
 
+**What this left open is closed by [a stated limit](bugs/small-faults-of-the-codec.md).**
+
 Both were found by [model reviews of the codec](typed-rule.md). Neither loses data, and the mark ends both. `UnmarkedOldSetsTest` expects each to fail.
 
 **A write that only copies an old map is refused.** An array of 0.4.0 may be another tool's list, so a write must not shuffle it. The write could be put back into the stored order instead.

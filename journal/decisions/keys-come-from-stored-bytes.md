@@ -1,0 +1,29 @@
+# Keys come only from stored bytes, and `get` refuses a member that shows another
+
+**This holds.** It closes what [a constructor changes a key](../a-constructor-changes-a-key.md) left open.
+
+## The problem
+
+One program's constructor turns a drawing's number to upper case, and another stores `d-1`. The first reads `D-1`, and its query for `D-1` finds nothing. No writer can index what another program's constructor will do.
+
+## The rule
+
+`get` and `find` refuse such a member. `modify` reads it, and so stores the key. A watch's `Change.value` has no view of the table, and does not refuse.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compare the keys of the stored bytes with those of the value | Wrong: it refuses a program that only lacks an indexed field, rounds a number or reads a fallback |
+| Look at the table's definition in every `get` | A second look-up in each warm read of a member |
+| Decide once, when the member is decoded | Wrong once an index is added or dropped, since the cached value outlives that |
+| Note which fields a constructor changed, by path | Needs paths for every collection, and misses a sort that changes no key |
+| Encode the constructors' arguments and their results, and compare keys between those two | Chosen. Both lack the same fields and round alike, so only a constructor makes them differ |
+
+The first read of a member encodes it again. If that gives the stored bytes, as it mostly does, the cache keeps the plain value. Otherwise the member is read once more, by reflection, to get the arguments.
+Only if they differ in content does the cache keep an `AlteredMember`, whose every `get` reads the definition. So the warm reads that pay are those of members that a constructor really changes.
+Offline, without the definition, the member is given: no query of its table is answered there either.
+
+Python compares a member with its encoding once for each version. For one that its class alters, each `get` asks the bridge. Its `modify` mends keys alone, and needs `force=True` if other fields change too, as any write of such an object does.
+
+The [costs](../measurements/what-the-codecs-rules-cost.md) are measured apart.
