@@ -6,7 +6,7 @@ import java.util.stream.*;
 
 /** See what-the-codecs-rules-cost.md. It uses only calls that release 0.6.0 has too. */
 public class CodecCosts {
-  static final int OBJECTS = 20_000, ROUNDS = 15;
+  static final int OBJECTS = 10_000, ROUNDS = 11;
 
   record Flat(String name, int bore, double wall, UnknownFields rest) {}
   record Flange(int bolts, double size, UnknownFields rest) {}
@@ -46,7 +46,7 @@ public class CodecCosts {
     List<Ref<T>> refs = LongStream.of(ids).mapToObj(id -> Ref.of(type, id)).toList();
     double[][] nanos = new double[3][ROUNDS];
     for (int round = 0; round < ROUNDS; round++) {
-      try (var db = Keelson.of(database.connect())) {
+      try (var db = Keelson.of(database.connect(database.options().withCacheBytes(1L << 30)))) {
         db.read(view -> { view.prefetch(refs); return true; });
         nanos[0][round] = db.read(view -> gets(view, refs, bore));
         nanos[1][round] = median(DoubleStream.generate(() -> db.read(view -> gets(view, refs, bore))).limit(21).toArray());
