@@ -212,7 +212,11 @@ public final class IndexBuilder {
   private static List<StoredIndex> attach(Transaction tx, long table) {
     Upkeep.bypass(tx);
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
-      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready()).encode());
+      tx.put(
+          table,
+          TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready())
+              .withRecords(loaded.records())
+              .encode());
       Upkeep.noteTable(tx);
     }
     return TableDefinition.read(tx, table).maintained();
@@ -299,7 +303,7 @@ public final class IndexBuilder {
     if (!spec.hasSameKeysIn(stored, read)) {
       throw new IllegalArgumentException(
           ("Object %d does not fit the %s: its record's constructor changes the stored key, or supplies"
-                  + " an absent one. Store that with tx.put(member, tx.get(member)) for each member, and call"
+                  + " an absent one. Store that with tx.modify(member, same -> same) for each member, and call"
                   + " addIndex again.")
               .formatted(member, spec));
     }
