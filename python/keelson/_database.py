@@ -8,11 +8,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Self, TypeVar
 
+from ._binding import objects_of
 from ._codec import Json
 from ._copies import Copies
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
-from ._misfits import FORCED_PUT
+from ._misfits import FORCED_MEND
 from ._pipe import Pipe
 from ._run import Exchange, Run
 from ._tables import TableIndex
@@ -89,6 +90,11 @@ class Database:
             self._check_keys(table, declared)
         self._pipe.call("tableAddIndex", table=table.id, index=declared)
 
+    def add_member_types(self, table: Table[Any]) -> None:
+        """Declares a table for its class too. It takes members only as a class that it is for."""
+        records = objects_of(checked(table, Table).target).names
+        self._pipe.call("tableAddMemberTypes", table=table.id, records=records)
+
     def drop_index(self, table: Table[Any], index: TableIndex) -> bool:
         """Tells whether the table had it. If it is cut short, call it again."""
         checked(table, Table)
@@ -140,7 +146,7 @@ class Database:
                     f"Object {misfit.id} does not fit the index on"
                     f" {', '.join(index['fields'])}: its class's __post_init__ changes the stored"
                     " key, or supplies an absent one. Store that for each member, and call"
-                    f" add_index again. {FORCED_PUT} does so, but also discards whatever else"
+                    f" add_index again. {FORCED_MEND} does so, but also discards whatever else"
                     " __post_init__ drops or rounds."
                 )
 

@@ -44,7 +44,10 @@ final class ReadCalls {
           Json.object().put("has", call.table().has(view, call.declaration("index")));
       case "tableChangedKeys" -> {
         var index = call.has("index") ? call.declaration("index") : null;
-        var fields = call.table().changedKeys(view, call.ref("object"), call.document(), index);
+        var fields =
+            call.has("table")
+                ? call.table().changedKeys(view, call.ref("object"), call.document(), index)
+                : DocumentTable.changedKeysOfMember(view, call.ref("object"), call.document());
         yield Json.object("fields", Json.MAPPER.valueToTree(fields));
       }
       case "tableQuery" -> queries.begin(call);

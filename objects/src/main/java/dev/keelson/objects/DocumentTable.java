@@ -152,6 +152,11 @@ public final class DocumentTable {
     table = new Table<>(Documents.ANY, id);
   }
 
+  /** The id of the table that a stored object is a member of, or 0. */
+  public static long tableOf(byte[] stored) {
+    return Membership.tableOf(stored);
+  }
+
   /** The same table, for queries that only an index with these fields and types may answer. */
   public DocumentTable using(Declaration index) {
     return new DocumentTable(id, index.spec());
@@ -159,7 +164,22 @@ public final class DocumentTable {
 
   /** Like {@link ObjectTransaction#createTable}. It returns the id. */
   public static long create(ObjectTransaction tx, List<Declaration> indexes) {
-    return tx.createTable(indexes.stream().map(Declaration::spec).toList());
+    return create(tx, indexes, List.of());
+  }
+
+  /** The same, for the records with these stored names. Given none, it takes any. */
+  public static long create(ObjectTransaction tx, List<Declaration> indexes, List<String> records) {
+    return tx.createTable(indexes.stream().map(Declaration::spec).toList(), records);
+  }
+
+  /** See {@link Keelson#addMemberTypes}. */
+  public void addMemberTypes(Keelson db, List<String> records) {
+    TableDefinition.addRecords(db.raw(), id, records);
+  }
+
+  /** Refuses a program whose members are these records, if the table is for none of them. */
+  public void checkTakes(ObjectView view, List<String> records) {
+    table.checkTakes(definition(view), records);
   }
 
   /** See {@link Keelson#addIndex}. */
@@ -194,6 +214,19 @@ public final class DocumentTable {
     } else if (index == null && Membership.tableOf(stored) != 0) {
       return List.of();
     }
+    return changedKeys(indexes, stored, value);
+  }
+
+  /** The same for a member of any table, in the indexes that it is in. Otherwise it is empty. */
+  public static List<String> changedKeysOfMember(
+      ObjectView view, Ref<Document> object, Document value) {
+    return view.raw().get(object.id()) instanceof byte[] stored && Membership.tableOf(stored) != 0
+        ? changedKeys(
+            new DocumentTable(Membership.tableOf(stored)).definition(view).ready(), stored, value)
+        : List.of();
+  }
+
+  private static List<String> changedKeys(List<IndexSpec> indexes, byte[] stored, Document value) {
     byte[] read = value.encode();
     return indexes.stream()
         .filter(each -> !each.hasSameKeysIn(stored, read))
