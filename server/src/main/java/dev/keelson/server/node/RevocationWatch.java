@@ -65,8 +65,8 @@ final class RevocationWatch {
     return List.of(
         ask(
             sources.peers(),
-            names -> {
-              if (names.contains(own)) {
+            answer -> {
+              if (answer.names().contains(own)) {
                 logic.onRevokedByPeers();
               }
             }),
@@ -80,7 +80,7 @@ final class RevocationWatch {
   }
 
   private CompletableFuture<Void> ask(
-      RevocationSources.Source source, Consumer<List<String>> then) {
+      RevocationSources.Source source, Consumer<Reply.RevokedNames> then) {
     var request = new Request.Admin.RevokedNames(source.databases());
     var done = new CompletableFuture<Void>();
     List<String> due =
@@ -103,12 +103,12 @@ final class RevocationWatch {
 
   /** Returns whether it was answered. */
   private boolean call(
-      String address, Request.Admin.RevokedNames request, Consumer<List<String>> then) {
+      String address, Request.Admin.RevokedNames request, Consumer<Reply.RevokedNames> then) {
     try {
-      List<String> names =
-          StatusCall.ask(port, address, request, Reply.RevokedNames.class, PERIOD).names();
+      Reply.RevokedNames answer =
+          StatusCall.ask(port, address, request, Reply.RevokedNames.class, PERIOD);
       untrusted.remove(address);
-      core.submit(() -> then.accept(names));
+      core.submit(() -> then.accept(answer));
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof CertificateException) {
