@@ -104,6 +104,11 @@ final class TracingPlatform implements Platform {
   }
 
   @Override
+  public boolean tryStartPreemptible(String name, Runnable task) {
+    return real.tryStartPreemptible(name, task);
+  }
+
+  @Override
   public Object currentThread() {
     return real.currentThread();
   }
