@@ -1,6 +1,5 @@
 package dev.keelson.bench;
 
-import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.features.FeaturesCommand;
 import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.keelson.KeelsonStore;
@@ -20,6 +19,7 @@ import dev.keelson.bench.run.RateSearch;
 import dev.keelson.bench.run.Report;
 import dev.keelson.bench.run.Roster;
 import dev.keelson.bench.run.Slice;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.NodeFault;

@@ -25,7 +25,9 @@ import java.util.Optional;
 record Site(
     Servers servers,
     Endpoint endpoint,
-    ServerMeter meter, Optional<Wires> wires, int started,
+    ServerMeter meter,
+    Optional<Wires> wires,
+    int started,
     int serverCores,
     int workerCores) {
 
@@ -42,7 +44,8 @@ record Site(
     return new Site(
         servers,
         endpoint,
-        new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))), Optional.empty(),
+        new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))),
+        Optional.empty(),
         0,
         0,
         Runtime.getRuntime().availableProcessors());
@@ -90,7 +93,8 @@ record Site(
         servers,
         new Endpoint(store.name(), servers.addresses(), credentials, spec.connections(), prefetch),
         new ServerMeter(
-            servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))), wires,
+            servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))),
+        wires,
         spec.nodes(),
         serverCores.size(),
         Runtime.getRuntime().availableProcessors());
