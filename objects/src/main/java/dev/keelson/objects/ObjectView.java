@@ -38,6 +38,11 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   private final View view;
   private @Nullable Structures structures;
 
+  private record Defined(long table, TableDefinition definition) {}
+
+  /** The last one that a read needed. A race only repeats work. */
+  private @Nullable Defined lastDefined;
+
   ObjectView(View view) {
     this(view, new ViewGuard());
   }
@@ -176,12 +181,26 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     try {
       Object entry = ref.codec().entry(view(), ref.id());
       if (entry instanceof AlteredMember member && checksKeys) {
-        definitionOf(member.table()).ifPresent(member::checkKeys);
+        checkKeys(member);
       }
       return entry == null ? null : ref.codec().valueIn(entry);
     } catch (WrongTypeException e) {
       throw WrongType.at(e, "Cannot read " + ref);
     }
+  }
+
+  private void checkKeys(AlteredMember member) {
+    if (lastDefined instanceof Defined known && known.table == member.table()) {
+      member.checkKeys(known.definition);
+    } else if (definitionOf(member.table()).orElse(null) instanceof TableDefinition definition) {
+      lastDefined = new Defined(member.table(), definition);
+      member.checkKeys(definition);
+    }
+  }
+
+  /** An open transaction can outlast a change of indexes, and a query may then use a new one. */
+  final void forgetDefinition() {
+    lastDefined = null;
   }
 
   /** Empty offline, if it is not cached. No query of that table is answered then. */

@@ -247,6 +247,7 @@ public final class Table<T> implements Handle {
   Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {
     try (var held = view.guard.lock()) {
       view.beforeQuery();
+      view.forgetDefinition();
       return EntryStream.of(
           view,
           this,
