@@ -10,6 +10,9 @@ One program's constructor turns a drawing's number to upper case, and another st
 
 `get` and `find` refuse such a member. `modify` reads it, and so stores the key. A watch's `Change.value` has no view of the table, and does not refuse.
 
+The first version refused in views of the past too. An independent model tester showed that a baseline could then never be read again, since nobody can mend it.
+Such a view now gives the member, and from then on refuses queries of that index. A query that comes before the `get` still goes by the stored keys, as it does in the present.
+
 ## Options
 
 | Option | Result |
@@ -21,7 +24,7 @@ One program's constructor turns a drawing's number to upper case, and another st
 | Encode the constructors' arguments and their results, and compare keys between those two | Chosen. Both lack the same fields and round alike, so only a constructor makes them differ |
 
 The first read of a member encodes it again. If that gives the stored bytes, as it mostly does, the cache keeps the plain value. Otherwise the member is read once more, by reflection, to get the arguments.
-Only if they differ in content does the cache keep an `AlteredMember`, whose every `get` reads the definition. So the warm reads that pay are those of members that a constructor really changes.
+Only if they differ in content does the cache keep an `AlteredMember`, whose `get` needs the definition. Looking that up each time made such a warm read take about 490 ns and not 60, on a busy machine, so a view remembers the last one.
 Offline, without the definition, the member is given: no query of its table is answered there either.
 
 Python compares a member with its encoding once for each version. For one that its class alters, each `get` asks the bridge. Its `modify` mends keys alone, and needs `force=True` if other fields change too, as any write of such an object does.

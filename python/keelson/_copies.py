@@ -22,8 +22,8 @@ _ENTRY_BYTES = 64
 Held = dict[int, dict[object, Made]]
 """By id and class, what factories gave a transaction, so that its reads agree."""
 
-KeyCheck = Callable[[Ref[Any], Json], None]
-"""Is given a table's member that its class alters, and what it makes of it."""
+KeyCheck = Callable[[Ref[Any], int, Json], None]
+"""Is given a table's member that its class alters, the table, and what the class makes of it."""
 
 
 class Copy:
@@ -46,7 +46,7 @@ class Copy:
                 held.setdefault(ref.id, {})[ref.target] = made
             if altered := self.altered(ref, value):
                 if check:
-                    check(ref, altered)
+                    check(ref, self.stored["table"], altered)
             elif not made and (ref.target is Document or is_immutable(value)):
                 self._decoded = (ref.target, value)
         return value

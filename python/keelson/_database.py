@@ -60,7 +60,8 @@ class Database:
 
         With `at`, the name of a baseline or the number of a commit, it reads that past state.
         """
-        return self._transact("read", lambda run: body(View(run, self._copies)), at)[0]
+        view = partial(View, copies=self._copies, is_past=at is not None)
+        return self._transact("read", lambda run: body(view(run)), at)[0]
 
     def update(self, body: Callable[[Transaction], T]) -> T:
         """Runs a transaction, again after each conflict, until it commits or the timeout passes."""

@@ -124,9 +124,10 @@ class Query(Generic[T]):
 
     def __init__(self, table: Table[T], **arguments: object) -> None:
         self._target = table.target
-        self._arguments = {"table": table.id, **arguments}
+        self._arguments: dict[str, Any] = {"table": table.id, **arguments}
 
     def _run(self, view: View) -> Iterator[Ref[T]]:
+        view._check_queryable(self._arguments["table"], self._arguments.get("fields", []))
         cursor = view._take_cursor()
         first = view._call("tableQuery", cursor=cursor, limit=_FIRST_BATCH, **self._arguments)
         return self._read_on(view, cursor, first["objects"])
@@ -178,6 +179,7 @@ class Table(Handle, Generic[T]):
         """Like `find` for each, in one call."""
         encoded = list(map(index._encode, keys))
         named = index._named_for(self.target)
+        view._check_queryable(self.id, named["fields"])
         answer = view._call("tableFind", table=self.id, keys=encoded, **named)
         return [None if id is None else Ref(self.target, id) for id in answer["objects"]]
 

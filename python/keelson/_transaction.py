@@ -29,7 +29,9 @@ _CHECKED_A_CALL = 32
 class View:
     """One consistent snapshot. It ends with its body. What it gave may be kept."""
 
-    def __init__(self, run: Run, copies: Copies) -> None:
+    def __init__(self, run: Run, copies: Copies, *, is_past: bool = False) -> None:
+        self._misleading: dict[int, set[str]] | None = {} if is_past else None
+        """Nobody can mend a member of the past. It is given, and these fields are then refused."""
         self._copies = copies
         self._made: Held = {}
         self._call = run.call
@@ -83,11 +85,21 @@ class View:
     def _changed_keys(self, member: Ref[Any], altered: Json) -> list[str]:
         return list(self._call("tableChangedKeys", object=member.id, **altered)["fields"])
 
-    def _check_keys(self, member: Ref[Any], altered: Json) -> None:
-        if paths := self._changed_keys(member, altered):
+    def _check_keys(self, member: Ref[Any], table: int, altered: Json) -> None:
+        paths = self._changed_keys(member, altered)
+        if self._misleading is not None:
+            self._misleading.setdefault(table, set()).update(paths)
+        elif paths:
             raise WrongTypeError(
                 f"Cannot read object {member.id}: its class changes its key in {', '.join(paths)},"
                 f" so a query by the key that you would see misses it. Store that key with {MEND}"
+            )
+
+    def _check_queryable(self, table: int, fields: list[str]) -> None:
+        if fields and self._misleading and self._misleading.get(table, set()).issuperset(fields):
+            raise WrongTypeError(
+                f"A class changes a member's key in {', '.join(fields)}, so a query of the past"
+                " would miss it. Filter the members that table.all gives instead"
             )
 
     def _first_misfit(

@@ -102,6 +102,20 @@ class TableKeysTest(unittest.TestCase):
         self.db.write(lambda tx: tx.modify(member, lambda same: same))
         self.assert_is_found_by_its_number(table, member)
 
+    def test_in_the_past_it_is_given_and_that_index_is_then_refused(self):
+        table, member = self.table_of(Drawing, LOWER_CASE)
+        self.db.add_index(Table(Document, table.id), BY_NUMBER)
+
+        def read(view):
+            self.assertEqual(view.get(member).number, "D-1")
+            self.assertRaisesRegex(WrongTypeError, "table.all", table.find, view, BY_NUMBER, "D-1")
+            with self.assertRaisesRegex(WrongTypeError, "table.all"):
+                list(view.query(table.where(BY_NUMBER, "D-1")))
+            return list(view.query(table.all()))
+
+        commit = self.db.write(lambda tx: tx.create(LOWER_CASE))
+        self.assertEqual(self.db.read(read, at=commit), [member])
+
     def test_mending_a_key_changes_another_field_only_by_force(self):
         @dataclass
         class Plate:

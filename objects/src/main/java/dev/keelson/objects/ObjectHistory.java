@@ -52,12 +52,12 @@ public final class ObjectHistory {
 
   /** Pins the whole database as a commit left it, until closed. */
   public ObjectSnapshot asOf(long commit) {
-    return new ObjectSnapshot(history.asOf(commit));
+    return ObjectSnapshot.ofPast(history.asOf(commit));
   }
 
   /** Pins the whole database as it was at this time, until closed. */
   public ObjectSnapshot asOf(Instant time) {
-    return new ObjectSnapshot(history.asOf(time));
+    return ObjectSnapshot.ofPast(history.asOf(time));
   }
 
   /**
@@ -66,7 +66,7 @@ public final class ObjectHistory {
    * @throws IllegalArgumentException if no baseline has this name
    */
   public ObjectSnapshot asOf(String baseline) {
-    return new ObjectSnapshot(history.asOf(baseline));
+    return ObjectSnapshot.ofPast(history.asOf(baseline));
   }
 
   /**

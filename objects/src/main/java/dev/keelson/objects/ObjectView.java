@@ -191,12 +191,30 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   private void checkKeys(AlteredMember member) {
     if (lastDefined instanceof Defined known && known.table == member.table()) {
-      member.checkKeys(known.definition);
+      checkKeys(member, known.definition);
     } else if (definitionOf(member.table()).orElse(null) instanceof TableDefinition definition) {
       lastDefined = new Defined(member.table(), definition);
-      member.checkKeys(definition);
+      checkKeys(member, definition);
     }
   }
+
+  private void checkKeys(AlteredMember member, TableDefinition definition) {
+    List<IndexSpec> missing = member.missedBy(definition);
+    if (!missing.isEmpty()) {
+      onChangedKeys(member.table(), missing);
+    }
+  }
+
+  /** Is told that a member which is being read shows other keys than it has in these indexes. */
+  void onChangedKeys(long table, List<IndexSpec> indexes) {
+    throw new WrongTypeException(
+        ("its record's constructor changes its key in the %s, so a query by the key that you would"
+                + " see misses it. Store that key with tx.modify(member, same -> same)")
+            .formatted(indexes.getFirst()));
+  }
+
+  /** Refuses a query that would miss a member by the key that this view has shown. */
+  void checkQueryable(long table, IndexSpec index) {}
 
   /** An open transaction can outlast a change of indexes, and a query may then use a new one. */
   final void forgetDefinition() {

@@ -202,6 +202,7 @@ public final class Table<T> implements Handle {
 
   /** The members with this key. */
   public <K> Stream<Ref<T>> where(ObjectView view, KeyIndex<T, K> index, K key) {
+    view.checkQueryable(id, index.spec);
     return stream(view, tables -> tables.startingWith(id, index.spec, index.encode(key)));
   }
 
@@ -227,6 +228,7 @@ public final class Table<T> implements Handle {
   /** The members whose boxes overlap or touch this one, in no particular order. */
   public <B extends Record> Stream<Ref<T>> intersecting(
       ObjectView view, BoxIndex<T, B> index, B box) {
+    view.checkQueryable(id, index.spec);
     return stream(view, tables -> tables.meeting(id, index.spec, index.encode(box)));
   }
 
@@ -239,6 +241,7 @@ public final class Table<T> implements Handle {
 
   private <K> Stream<Ref<T>> scan(
       ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to, boolean ascending) {
+    view.checkQueryable(id, index.spec);
     List<Object> low = from == null ? null : index.encode(from);
     List<Object> high = to == null ? null : index.encode(to);
     return stream(view, tables -> tables.range(id, index.spec, low, high, ascending));

@@ -370,6 +370,22 @@ class TableKeysTest {
     assertThat(db.read(view -> view.get(member)).number()).isEqualTo("D-1");
   }
 
+  @Test
+  void inThePastItIsGivenAndThatIndexIsThenRefused() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<CapitalDrawing> member = store(drawings, new OlderDrawing("d-1")).as(CapitalDrawing.class);
+    try (var past = db.history().asOf(db.<Long>read(view -> view.version(member)))) {
+      assertThat(past.get(member).number()).isEqualTo("D-1");
+      assertThatThrownBy(() -> drawings.where(past, byNumber, "D-1"))
+          .hasMessageContaining("table.all");
+      assertThatThrownBy(() -> drawings.range(past, byNumber, "D", "E"))
+          .hasMessageContaining("table.all");
+      assertThat(drawings.all(past)).containsExactly(member);
+    }
+  }
+
   record Hanger(String note, List<OlderDrawing> drawings, int[] decks, double load) {}
 
   @Test

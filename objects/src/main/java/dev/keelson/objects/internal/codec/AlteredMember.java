@@ -3,9 +3,9 @@ package dev.keelson.objects.internal.codec;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.objects.WrongTypeException;
 import java.lang.reflect.Array;
 import java.util.EnumSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,20 +58,17 @@ public final class AlteredMember {
     return (long) given.length + constructed.length;
   }
 
-  /** Refuses it if its constructors change a key in one of these indexes. */
+  /** The indexes in which its constructors change a key. */
   @SuppressWarnings("ReferenceEquality") // The cache decodes each version of a definition once.
-  public void checkKeys(TableDefinition definition) {
+  public List<IndexSpec> missedBy(TableDefinition definition) {
     if (definition == accepted) {
-      return;
+      return List.of();
     }
-    for (IndexSpec index : definition.ready()) {
-      if (!index.hasSameKeysIn(given, constructed)) {
-        throw new WrongTypeException(
-            ("its record's constructor changes its key in the %s, so a query by the key that you"
-                    + " would see misses it. Store that key with tx.modify(member, same -> same)")
-                .formatted(index));
-      }
+    List<IndexSpec> missing =
+        definition.ready().stream().filter(it -> !it.hasSameKeysIn(given, constructed)).toList();
+    if (missing.isEmpty()) {
+      accepted = definition;
     }
-    accepted = definition;
+    return missing;
   }
 }
