@@ -1,5 +1,8 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.txn.Draft;
+import java.util.function.UnaryOperator;
+
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public interface Transaction extends View {
   /** Creates an object and returns its id, which can be used at once. An id is never 0. */
@@ -15,11 +18,27 @@ public interface Transaction extends View {
   long createApart(byte[] value);
 
   /**
-   * Replaces an object. This counts as reading it.
+   * Replaces an object. This counts as reading it. In an edit, prefer {@link #modify}: see {@link
+   * EditingSession#clashes}.
    *
    * @throws NoSuchObjectException if it does not exist
    */
   void put(long id, byte[] value);
+
+  /**
+   * Replaces an object by a function of its value, and returns the new value. In an edit, this says
+   * that the new value is made from the given one, and not from an earlier display.
+   *
+   * @throws NoSuchObjectException if it does not exist
+   */
+  default byte[] modify(long id, UnaryOperator<byte[]> change) {
+    if (!(get(id) instanceof byte[] old)) {
+      throw new NoSuchObjectException("Object " + id + " does not exist");
+    }
+    byte[] value = change.apply(old);
+    Draft.putDerived(this, id, value);
+    return value;
+  }
 
   /**
    * Replaces an object blindly: the last writer wins, and only a deletion conflicts. The commit

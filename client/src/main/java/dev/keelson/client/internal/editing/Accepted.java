@@ -31,7 +31,7 @@ final class Accepted {
     }
   }
 
-  /** Adds what an edit replaces, which the user has seen or has accepted before. */
+  /** Adds what an edit replaces, which was shown or has been accepted before. */
   void add(RecordedEdit edit) {
     long[] read = edit.objects.versions();
     for (int i = 0; i < read.length; i += 2) {

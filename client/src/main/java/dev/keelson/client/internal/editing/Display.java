@@ -83,10 +83,7 @@ final class Display extends OverlayView
     } else if (at.isNumbered()) {
       notes.onObject(id, at.number());
     } else if (overlay.find(id) instanceof Written unsaved) {
-      // An unsaved value shows nothing of the committed one, so an earlier sight of that stands.
-      if (editing.shownVersions.of(id).isEmpty()) {
-        notes.onObject(id, unsaved.replaces);
-      }
+      notes.onObject(id, Math.max(unsaved.replaces, 0));
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
+import java.util.stream.LongStream;
+import java.util.HashMap;
+import java.util.Map;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
@@ -48,7 +53,7 @@ final class Displays {
   private record RunNotes(ShownVersions versions, ShownEntries entries) implements Display.Notes {
     @Override
     public void onObject(long id, long version) {
-      versions.put(id, version, version);
+      versions.put(id, version, Long.MAX_VALUE); // It is dated by the run's last snapshot.
     }
 
     @Override
@@ -177,6 +182,22 @@ final class Displays {
       platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
     }
     outcomes.ask(save);
+  }
+
+  /** Notes the objects that the last edit read or wrote. The caller holds the session's lock. */
+  void countAsShown(RecordedEdit edit) {
+    Map<Long, Long> versions = new HashMap<>();
+    long[] read = edit.objects.versions();
+    for (int i = 0; i < read.length; i += 2) {
+      versions.merge(read[i], read[i + 1], Math::min);
+    }
+    for (long id : LongStream.concat(LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray())).toArray()) {
+      if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
+        versions.put(id, Math.max(unsaved.state().replaces, 0));
+      }
+    }
+    versions.forEach(
+        (id, version) -> state.shownVersions.put(id, version, edit.objects.snapshot()));
   }
 
   View offline() {

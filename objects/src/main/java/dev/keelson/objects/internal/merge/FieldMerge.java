@@ -41,8 +41,7 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
       return isUnchanged(theirs, field) ? mine : null;
     }
     // The order of a set or a map is no change, but a new order is kept if nothing else changed.
-    boolean isReordered = !Arrays.equals(bytesOf(mine, field), bytesOf(bases.getLast(), field));
-    return isReordered && isUnchanged(theirs, field) ? mine : theirs;
+    return !areIdentical(mine, bases.getLast(), field) && isUnchanged(theirs, field) ? mine : theirs;
   }
 
   /** The fields that both sides may have changed. */
@@ -92,8 +91,9 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
     return RoundTrip.firstLoss(only(one, field), only(other, field).fields()) == null;
   }
 
-  private static byte[] bytesOf(Document document, String field) {
-    return only(document, field).encode();
+  /** Whether they also agree in the order of sets and maps, and in how they write numbers. */
+  static boolean areIdentical(Document one, Document other, String field) {
+    return Arrays.equals(only(one, field).encode(), only(other, field).encode());
   }
 
   private static Document only(Document document, String field) {

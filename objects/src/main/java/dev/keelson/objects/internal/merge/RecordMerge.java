@@ -1,5 +1,7 @@
 package dev.keelson.objects.internal.merge;
 
+import dev.keelson.objects.internal.codec.Written;
+import dev.keelson.protocol.Limits;
 import static dev.keelson.objects.internal.merge.FieldMerge.agree;
 
 import dev.keelson.client.KeelsonException;
@@ -31,14 +33,32 @@ public final class RecordMerge<T> {
 
   /** The arguments are stored values. See {@link FieldMerge} for the bases. */
   public RecordMerge(ObjectCodec<T> codec, List<byte[]> bases, byte[] mine, byte[] theirs) {
+    this(codec, fieldsOf(mine), bases, fieldsOf(theirs));
+  }
+
+  private RecordMerge(ObjectCodec<T> codec, Document mine, List<byte[]> bases, Document theirs) {
+    this(codec, new FieldMerge(comparable(bases, mine.type()), mine, theirs));
+  }
+
+  RecordMerge(ObjectCodec<T> codec, FieldMerge sides) {
     this.codec = codec;
-    Document own = fieldsOf(mine);
-    Document other = fieldsOf(theirs);
-    if (!own.type().equals(other.type())) {
-      throw new WrongTypeException(
-          "its type is " + other.type() + ", and cannot become " + own.type());
+    this.sides = sides;
+    checkSameType(sides.theirs().type(), sides.mine().type());
+  }
+
+  static void checkSameType(String stored, String next) {
+    if (!stored.equals(next)) {
+      throw new WrongTypeException("its type is " + stored + ", and cannot become " + next);
     }
-    sides = new FieldMerge(comparable(bases, own.type()), own, other);
+  }
+
+  /** Refuses an object that is too large once an import has given each reference the longest id. */
+  private static byte[] encode(Document merged) {
+    int widest = merged.encode(id -> Long.MAX_VALUE).length;
+    if (widest > Limits.OBJECT_BYTES) {
+      throw Written.tooLarge(merged.type(), widest);
+    }
+    return merged.encode();
   }
 
   /** The fields of a stored object, which must hold all that its bytes do. */
@@ -65,13 +85,13 @@ public final class RecordMerge<T> {
     Map<String, Document> chosen = new HashMap<>();
     Function<String, Document> ask = field -> keepsMine.test(field) ? sides.mine() : sides.theirs();
     Document merged = sides.result(field -> chosen.computeIfAbsent(field, ask));
-    byte[] stored = merged.encode();
+    byte[] stored = encode(merged);
     codec.decode(stored); // The constructor may refuse the combination.
     for (String field : sides.fields()) {
       Document side = sides.sideOf(field);
       if (!readAlike(merged, side != null ? side : chosen.computeIfAbsent(field, ask), field)) {
         throw new WrongTypeException(
-            "the constructor of %s changes %s in this combination of fields. Use resolve"
+            "the constructor of %s changes %s in this combination of fields. Build the value yourself, in resolve or modify"
                 .formatted(merged.type(), field));
       }
     }
@@ -84,15 +104,11 @@ public final class RecordMerge<T> {
    */
   public byte[] deciding(T result) {
     RecordBinding record = codec.write(result).record();
-    if (!record.name().equals(sides.theirs().type())) {
-      throw new WrongTypeException(
-          "its type is " + sides.theirs().type() + ", and cannot become " + record.name());
-    }
+    checkSameType(sides.theirs().type(), record.name());
     Document given = Document.decode(codec.encode(result));
     Set<String> fields = sides.fields();
     record.fields().forEach(field -> fields.add(field.name()));
-    return FieldMerge.assemble(record.name(), fields, field -> sourceOf(field, record, given))
-        .encode();
+    return encode(FieldMerge.assemble(record.name(), fields, field -> sourceOf(field, record, given)));
   }
 
   private Document sourceOf(String field, RecordBinding record, Document given) {

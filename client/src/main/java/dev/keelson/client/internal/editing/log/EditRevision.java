@@ -138,6 +138,7 @@ public final class EditRevision {
                 reads.values().stream().mapToLong(Read::digest).toArray()));
     edit.identity = original.identity;
     edit.rebases = rebases;
+    edit.putsFromOwnReads = original.putsFromOwnReads;
     edit.newestShown = rebases == original.rebases ? original.newestShown : Long.MAX_VALUE;
     return edit;
   }

@@ -62,15 +62,15 @@ public final class RecordedEdit implements Edit {
   final long[] replaced;
 
   /**
-   * For each write, {@link #REPLACED} unless it replaces a later version than the display showed.
-   * Then it is the latest version that the body can have used, or {@link #NO_BASE}.
+   * For each write, {@link #REPLACED} unless it is a plain one over a later version than the session
+   * first showed. Then it is {@link #NO_BASE}, or the latest version that its value can come from,
+   * apart from those beneath an unsaved value. The version that it has read is the earliest.
    */
   final long[] madeFrom;
 
   /** The committed objects that it read. */
   public final ObjectSet reads;
 
-  /** Unless it was simply made, the user has accepted what it replaces. */
   public final Step.Origin origin;
 
   public final Step.Evidence evidence;
@@ -87,6 +87,12 @@ public final class RecordedEdit implements Edit {
 
   /** No display before this edit showed a later commit. Guarded by the session's lock. */
   public long newestShown = Long.MAX_VALUE;
+
+  /**
+   * The objects that its body read and plainly put, before the session had ever shown them. No other
+   * plain put is redone over a change. Is set before the edit joins a log.
+   */
+  public ObjectSet putsFromOwnReads = ObjectSet.EMPTY;
 
   /** Whether a copy of its file has been found to have saved it. */
   volatile boolean isSavedByCopy;
@@ -147,7 +153,7 @@ public final class RecordedEdit implements Edit {
         + sumsRead.values().stream().mapToLong(parts -> (long) PART_BYTES * parts.size()).sum()
         + creations.heapBytes()
         + (long) PAGE_BYTES
-            * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
+            * (reads.pageCount() + putsFromOwnReads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
   }
 
   /** The oldest version of a committed object that it rests on, if it has read the object. */

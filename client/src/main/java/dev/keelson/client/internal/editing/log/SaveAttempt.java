@@ -37,7 +37,7 @@ public final class SaveAttempt {
    * What the edits write.
    *
    * @param ids in ascending order
-   * @param versions for each, the version that it replaces, or 0 if the user has accepted any
+   * @param versions for each, the version that it replaces, or 0 if it is new or replaces any
    */
   public record Replaced(long[] ids, long[] versions) {}
 

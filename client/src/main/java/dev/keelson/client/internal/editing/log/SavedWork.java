@@ -49,16 +49,17 @@ public final class SavedWork {
 
   /**
    * A saved edit's changes are no news to the display, as after the session's own save. An object
-   * that has another value by now counts as changed since, from a version that is not known.
+   * that has another value by now counts as changed since.
    */
   public static void countAsShown(
       RecordedEdit saved, View present, ShownVersions objects, ShownEntries entries) {
     for (long id : saved.written()) {
       if (objects.of(id).isPresent()) {
         long version = Rebase.read(present, id, Evidences.digest(saved.value(id))).version();
-        objects.put(id, Math.max(version, 0), present.commitNumber());
+        objects.onSaved(id, saved.versionRead(id).isEmpty() ? 0 : saved.versionReplaced(id), version);
       }
     }
+
     long savedAt = present.version(saved.evidence.seal());
     saved.indexes.forEach(
         (index, use) ->
@@ -85,7 +86,7 @@ public final class SavedWork {
       if (objects.get(id) instanceof Write saved) {
         committed.add(id);
         restOn(edit, saved, present);
-      } else if (everWritten.contains(id) && kept.origin != Step.Origin.RESOLVED) {
+      } else if (everWritten.contains(id) && kept.origin != Step.Origin.RESOLVED && !mayBeStale(edit, id)) {
         edit.reads.remove(id); // The kept edit that wrote it first has that read.
       }
     }
@@ -99,6 +100,11 @@ public final class SavedWork {
     return edit.toEdit();
   }
 
+  /** Whether its write may come from before a colleague's change that the saved work took in. */
+  private static boolean mayBeStale(EditRevision edit, long id) {
+    return edit.writes.get(id) instanceof Written own && own.madeFrom() != RecordedEdit.REPLACED;
+  }
+
   private static void restOn(EditRevision edit, Write saved, View present) {
     long id = saved.id();
     byte[] value = saved.kind() == Write.Kind.DELETE ? null : saved.value();
@@ -108,9 +114,11 @@ public final class SavedWork {
       return; // It used entries or made additions, which do not rest on the object's bytes.
     }
     Read read = Rebase.read(present, id, readsTotal ? Evidences.UNKNOWN : Evidences.digest(value));
-    edit.reads.put(id, read);
+    boolean mayBeStale = mayBeStale(edit, id);
+    edit.reads.put(id, mayBeStale ? new Read(EditRevision.STALE, Evidences.UNKNOWN) : read);
     if (own != null) {
-      edit.writes.put(id, new Written(own.write(), read.version(), RecordedEdit.REPLACED));
+      long madeFrom = mayBeStale ? RecordedEdit.NO_BASE : RecordedEdit.REPLACED;
+      edit.writes.put(id, new Written(own.write(), read.version(), madeFrom));
       edit.bases.putIfAbsent(id, value == null ? saved : new Write(id, Write.Kind.PUT, value));
     }
   }

@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The version of each object that a session's display last showed.
+ * The version of each object that a session first showed, and whether it has shown others. The
+ * session's own save takes the place of that version, unless a colleague's came between.
  *
  * <p>Past its bound it forgets the pages that were shown longest ago. From then on, any object that
  * it does not know counts as shown by the first display, which can only add clashes.
@@ -27,11 +28,15 @@ public final class ShownVersions {
    */
   private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private static final int PAGE_BYTES = 104;
+  private static final int PAGE_BYTES = 112;
 
   /** One number for each slot in the mask, in order of slot. */
   private static final class Page {
     long slots;
+
+    /** The slots whose objects have been shown in several versions. */
+    long varied;
+
     long[] numbers = new long[1];
 
     int indexOf(long bit) {
@@ -74,7 +79,7 @@ public final class ShownVersions {
     return bytes;
   }
 
-  /** A number that no version of the object has passed unless the display has missed it. */
+  /** Any version after this number is a colleague's change since the object was first shown. */
   public synchronized OptionalLong of(long id) {
     Page page = pageWith(id);
     if (page != null) {
@@ -83,9 +88,24 @@ public final class ShownVersions {
     return hasForgotten ? OptionalLong.of(earliest) : OptionalLong.empty();
   }
 
+  /** Whether the object may have been shown in another version than the first. */
+  public synchronized boolean isVaried(long id) {
+    return hasForgotten || (pageWith(id) instanceof Page page && (page.varied & Ids.bit(id)) != 0);
+  }
+
   /** Notes a version that was shown, and that was still current at a commit. */
   public synchronized void put(long id, long version, long currentAt) {
+    long first = of(id).orElse(version);
     earliest = Math.min(earliest, currentAt);
+    if (version > newest && unstored != null) {
+      unstored.add(Ids.page(id));
+    }
+    newest = Math.max(newest, version);
+    set(id, Math.min(first, version), first != version);
+  }
+
+  /** An object that is varied stays so. */
+  private void set(long id, long version, boolean isVaried) {
     newest = Math.max(newest, version);
     Page page = pages.get(Ids.page(id));
     if (page == null) {
@@ -96,7 +116,8 @@ public final class ShownVersions {
     }
     int index = page.indexOf(Ids.bit(id));
     boolean isNew = (page.slots & Ids.bit(id)) == 0;
-    if (unstored != null && (isNew || page.numbers[index] != version)) {
+    long varied = page.varied | (isVaried ? Ids.bit(id) : 0);
+    if (unstored != null && (isNew || page.numbers[index] != version || page.varied != varied)) {
       unstored.add(Ids.page(id));
     }
     if (isNew) {
@@ -108,6 +129,7 @@ public final class ShownVersions {
       page.slots |= Ids.bit(id);
     }
     page.numbers[index] = version;
+    page.varied = varied;
     bytes += page.bytes();
     while (bytes > mostBytes) {
       Map.Entry<Long, Page> oldest = pages.pollFirstEntry();
@@ -129,7 +151,6 @@ public final class ShownVersions {
 
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
   public synchronized void putAll(ShownVersions display, long snapshot, SaveAttempt since) {
-    hasForgotten |= display.hasForgotten;
     display.pages.forEach(
         (pageId, page) -> {
           int index = 0;
@@ -138,13 +159,21 @@ public final class ShownVersions {
             put(id, page.numbers[index++], snapshot, since);
           }
         });
+    hasForgotten |= display.hasForgotten;
   }
 
   /** See {@link SaveAttempt#countsAsShown}. */
   public synchronized void onSaved(SaveAttempt save, long commit) {
-    for (long id : save.replaced.ids()) {
-      of(id).ifPresent(version -> put(id, version, commit, save));
+    for (int i = 0; i < save.replaced.ids().length; i++) {
+      onSaved(save.replaced.ids()[i], save.replaced.versions()[i], commit);
     }
+  }
+
+  /** The session's own work has made a version of an object, in place of another. */
+  public synchronized void onSaved(long id, long replaced, long version) {
+    of(id)
+        .ifPresent(
+            first -> set(id, replaced <= first ? Math.max(first, version) : first, replaced > first));
   }
 
   public synchronized boolean hasChanges() {
@@ -155,7 +184,10 @@ public final class ShownVersions {
     unstored = new LinkedHashSet<>();
   }
 
-  /** The stored form of what has changed since the last call, or of all. */
+  /**
+   * The stored form of what has changed since the last call, or of all. An object that is varied
+   * comes twice: with {@link #newest}, and then with its first version.
+   */
   public synchronized Step.Versions takeChanges(boolean all) {
     LongStream.Builder ids = LongStream.builder();
     LongStream.Builder numbers = LongStream.builder();
@@ -163,7 +195,12 @@ public final class ShownVersions {
       Page page = Objects.requireNonNull(pages.get(pageId));
       int index = 0;
       for (long rest = page.slots; rest != 0; rest &= rest - 1) {
-        ids.add(Ids.of(pageId, Long.numberOfTrailingZeros(rest)));
+        long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
+        if ((page.varied & Ids.bit(id)) != 0) {
+          ids.add(id);
+          numbers.add(newest);
+        }
+        ids.add(id);
         numbers.add(page.numbers[index++]);
       }
     }
@@ -177,7 +214,7 @@ public final class ShownVersions {
     earliest = Math.min(earliest, stored.earliest());
     for (int i = 0; i < stored.ids().length; i++) {
       if (BaseView.isObject(stored.ids()[i])) {
-        put(stored.ids()[i], stored.numbers()[i], earliest);
+        set(stored.ids()[i], stored.numbers()[i], i > 0 && stored.ids()[i - 1] == stored.ids()[i]);
       }
     }
   }

@@ -21,7 +21,6 @@ public final class UnsavedObjects {
    *
    * @param position the edit's place in the log
    * @param kind how it will be committed, given the writes before it
-   * @param restsOnDisplay false if the object's first write creates it, is blind, or was redone
    */
   public record State(
       long edit,
@@ -30,7 +29,6 @@ public final class UnsavedObjects {
       byte[] value,
       OverlayView.Written state,
       boolean created,
-      boolean restsOnDisplay,
       @Nullable State previous)
       implements Draft.Unsaved {}
 
@@ -85,8 +83,6 @@ public final class UnsavedObjects {
       Write.Kind kind = write.kind();
       long replaces = edit.replaced[i];
       boolean created = edit.objects.created().contains(write.id());
-      boolean restsOnDisplay =
-          !created && edit.origin == Step.Origin.MADE && edit.reads.contains(write.id());
       if (previous != null) {
         previous.state.dropDecoded();
       }
@@ -94,7 +90,6 @@ public final class UnsavedObjects {
         kind = kind == Write.Kind.BLIND ? previous.kind : kind;
         replaces = previous.state.replaces;
         created = previous.created;
-        restsOnDisplay = previous.restsOnDisplay;
       }
       var state =
           new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
@@ -107,7 +102,6 @@ public final class UnsavedObjects {
               write.value(),
               state,
               created,
-              restsOnDisplay,
               previous));
     }
   }
@@ -134,7 +128,7 @@ public final class UnsavedObjects {
         LongStream.of(ids)
             .map(
                 id ->
-                    latest.get(id) instanceof State state && state.restsOnDisplay
+                    latest.get(id) instanceof State state && !state.created && state.kind != Write.Kind.BLIND
                         ? version.applyAsLong(id, state)
                         : 0)
             .toArray());
