@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
- * save fail. But an edit clashes if it replaces a later version than the display last showed.
+ * save fail. But a plain {@code put} or a deletion {@linkplain #clashes clashes} if a colleague has changed the object since the session first showed it.
  *
  * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
@@ -46,8 +46,8 @@ public interface EditingSession extends AutoCloseable {
    * @param id the object, index or set
    * @param type its stored type, such as {@code Pipe}, {@code Index<String>} or {@code Roots}. It
    *     is empty for plain bytes, and if it can no longer be told.
-   * @param versionRead the version that the edit read or, if it replaced one that the display had
-   *     not shown, the version that was shown. For an entry, the commit at which that was so.
+   * @param versionRead the version that the edit read or, for a plain put or a deletion,
+   *     the one that the session first showed. For an entry, the commit at which that was so.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
@@ -166,6 +166,8 @@ public interface EditingSession extends AutoCloseable {
    * If it throws, the session stays as it was. While no node can be reached, it runs on what {@link
    * #offline} shows, except in an alternative.
    *
+   * <p>If the result is not null, the objects that the edit read or wrote count as shown.
+   *
    * <p>The first edit of an outage waits about 3 s for a node. Offline, an edit throws {@link
    * UnavailableException} if it needs something that is not cached, including the leaf for a new
    * key or member, or a sum that it adds to. It does the same without an id for a new object. A
@@ -214,7 +216,17 @@ public interface EditingSession extends AutoCloseable {
    *   <li>changed a root that it read, set or removed, or any root if it listed them.
    * </ul>
    *
-   * <p>A session remembers about the last 200,000 entries that it displayed. Changing another key
+   * <p>A plain {@code put} may store a value from any display, however old. So it also clashes if
+   * another commit has changed the object since the session <em>first</em> showed it, and so does a
+   * deletion. That holds for the life of the session, or of its file: a redraw, a discard, a redo, a
+   * merge and a save do not end it. An alternative forgets its displays when it is closed. {@link
+   * Transaction#modify} is made from what it is given, and never clashes for a display.
+   *
+   * <p>A session remembers up to three million objects, in a 32nd of the heap at most. Past that,
+   * any object that it does not remember counts as shown by its first display.
+   *
+   * <p>A key or a root clashes if it has changed since it was last shown.
+   * A session remembers about the last 200,000 entries that it displayed. Changing another key
    * of those indexes may then clash if it has changed since the forgotten ones were shown, or if
    * the history cannot tell, because it has expired or the leaf has had over 100 commits.
    */
@@ -232,50 +244,23 @@ public interface EditingSession extends AutoCloseable {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. A typed object that a body creates keeps its id if what it stands for
-   * is unchanged. A body may run more than once. After any exception the session is as it was. The
-   * constraints of tables are checked by the save.
+   * edits that this affects. After any exception the session is as it was. The constraints of
+   * tables are checked by the save. A body that now replaces something else, which has changed
+   * since it was displayed, clashes anew.
    *
-   * <p>An object can keep its id only in these cases, and plain bytes never do:
-   *
-   * <ul>
-   *   <li>The body creates one object of the type, as it did before.
-   *   <li>It creates as many as before, and reads the same objects and entries before each. The
-   *       n-th then stands for the n-th. It may read more than before, or find another last key
-   *       with {@code findFirst}. This does not apply if one now has the value that another had, or
-   *       if an element has moved in a list that the body read.
-   *   <li>Otherwise, or if it creates its types in another order: the object's value is unchanged,
-   *       and no other had it. If the body goes on to give such an object another value than
-   *       before, none of its type keeps its id.
-   * </ul>
-   *
-   * <p>In those cases, it does so by these rules:
-   *
-   * <ul>
-   *   <li>If the body reads the same as before, and creates the same types in the same order, the
-   *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
-   *       findFirst} on a descending range before it creates anything, and number its objects from
-   *       that. This does not apply if one now has the value that another had.
-   *   <li>Otherwise an object keeps its id if it is unchanged in all that tells the body's objects
-   *       of its type apart: their fields, and the keys, roots and places that lead to them, with
-   *       what is stored beside those. So the only object of a type keeps its id, and a field that
-   *       all of them share may change.
-   *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
-   *       with one element for each, and an element has changed without its object.
-   * </ul>
-   *
-   * <p>A later edit that refers to an object which lost its id throws {@link
-   * NoSuchObjectException}, and nothing is redone. Discard that edit, or let its body look the
-   * object up. A body that now replaces something else, which has changed since it was displayed,
-   * clashes anew.
+   * <p>An object that is created under a {@linkplain Transaction#keyed key} gets the id that its
+   * key had. Any other is made anew, and its old id leads nowhere.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.
    * @return the edits that have taken their places
-   * @throws ConflictException if an edit clashes with a version that is neither in that list nor
-   *     has been displayed
+   * @throws ConflictException if an edit clashes with a version that is not in that list
+   * @throws NoSuchObjectException if a later edit read, changed or refers to anything that was
+   *     written by a redone edit which creates objects without keys. Also if it changes or refers
+   *     to an object whose key is no longer used.
    * @throws KeelsonException if one of those edits has no body, since it was reopened or resolves a
-   *     clash
+   *     clash. Also if its plain {@code put} would now replace another value, unless the body reads
+   *     that object and the session had never shown it. Merge or discard such an edit.
    */
   List<Edit> redo(List<Clash> accepted);
 

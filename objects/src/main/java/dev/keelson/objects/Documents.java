@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.objects.internal.merge.FieldPuts;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.Membership;
@@ -72,7 +73,7 @@ public final class Documents {
 
   /** Like {@link ObjectTransaction#createSet}. */
   public static RefSet<Document> createSet(ObjectTransaction tx) {
-    return set(tx.view().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
+    return set(tx.creator().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
   }
 
   /** Like {@link ObjectTransaction#create}, near another object if one is given. */
@@ -84,7 +85,7 @@ public final class Documents {
     return tx.create(
         ANY,
         value,
-        bytes -> near == null ? tx.view().create(bytes) : tx.view().create(bytes, near.id()));
+        bytes -> near == null ? tx.creator().create(bytes) : tx.creator().create(bytes, near.id()));
   }
 
   /**
@@ -100,6 +101,23 @@ public final class Documents {
         ref,
         value,
         stored -> refuse(RoundTrip.firstChangeOfShape(readWhole(stored, asRead), value)));
+  }
+
+  /**
+   * Like {@link ObjectTransaction#put(Ref, Object, Object)}. Both values leave out the fields that
+   * are absent. See the other {@code put} for {@code asRead}.
+   */
+  public static void put(
+      ObjectTransaction tx, Ref<?> ref, ObjectNode asRead, Document from, Document to) {
+    Document before = Document.decode(encode(from));
+    Document after = Document.decode(encode(to));
+    tx.putFields(
+        ref,
+        stored -> {
+          Document present = readWhole(stored, asRead);
+          refuse(RoundTrip.firstChangeOfShape(before, after));
+          return encode(FieldPuts.ofDocument(ref.id(), before, after, present));
+        });
   }
 
   /** Like {@link ObjectTransaction#forcePut}. */

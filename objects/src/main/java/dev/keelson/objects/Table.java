@@ -69,7 +69,7 @@ public final class Table<T> implements Handle {
 
   /** Stores a record as a new member. */
   public Ref<T> create(ObjectTransaction tx, T value) {
-    return tx.create(members, Marks.with(members.encode(value), id), tx.view()::create);
+    return tx.create(members, Marks.with(members.encode(value), id), tx.creator()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
@@ -77,7 +77,7 @@ public final class Table<T> implements Handle {
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
-        bytes -> tx.view().create(bytes, near.id()));
+        bytes -> tx.creator().create(bytes, near.id()));
   }
 
   /**
@@ -105,7 +105,7 @@ public final class Table<T> implements Handle {
         T value = tx.get(member);
         byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
         if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
-          tx.put(member, value);
+          tx.modify(member, unchanged -> unchanged);
         }
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
@@ -131,10 +131,7 @@ public final class Table<T> implements Handle {
   }
 
   void move(ObjectTransaction tx, Ref<T> object, long to, Predicate<byte[]> canBeMember) {
-    try (var held = tx.guard.lock()) {
-      tx.view().read(object.id(), new byte[0]); // The new value is made from the stored one.
-    }
-    tx.replace(
+    tx.derive(
         object,
         stored -> {
           long from = Membership.tableOf(stored);

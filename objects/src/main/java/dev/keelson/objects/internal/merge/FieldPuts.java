@@ -51,6 +51,7 @@ public final class FieldPuts {
 
   private static FieldMerge checked(long id, Document from, Document to, Document present) {
     RecordMerge.checkSameType(present.type(), from.type());
+    RecordMerge.checkSameType(present.type(), to.type());
     FieldMerge merge = new FieldMerge(List.of(from), to, present);
     List<String> stale = merge.conflicts();
     if (!stale.isEmpty()) {
