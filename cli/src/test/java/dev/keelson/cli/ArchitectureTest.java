@@ -108,7 +108,8 @@ class ArchitectureTest {
 
   @Test
   void theInternalsOfObjectsKnowOnlyTheValuesOfItsApi() {
-    String values = "Document|Handle|Ref|WrongTypeException|StaleValueException|Fallback|MayBeAbsent|StoredAs";
+    String values =
+        "Document|Handle|Ref|WrongTypeException|StaleValueException|Fallback|MayBeAbsent|StoredAs";
     noClasses()
         .that()
         .resideInAPackage("dev.keelson.objects.internal..")

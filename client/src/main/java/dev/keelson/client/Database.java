@@ -112,9 +112,9 @@ public interface Database extends AutoCloseable {
    *
    * <p>Each discard, redo and resolution is also synced before it returns. If the file cannot be
    * written, the call throws and the session is unchanged. Its message says whether the file may
-   * have the change until it is next written. The file also records what was displayed, so a
-   * plain put {@linkplain EditingSession#clashes clashes} as it would have before. One session has the file, and {@code NAME.lock} beside it,
-   * until the session or its client is closed.
+   * have the change until it is next written. The file also records what was displayed, so a plain
+   * put {@linkplain EditingSession#clashes clashes} as it would have before. One session has the
+   * file, and {@code NAME.lock} beside it, until the session or its client is closed.
    *
    * <ul>
    *   <li>If the program died during a save, opening asks the database. The session is then empty
@@ -135,8 +135,8 @@ public interface Database extends AutoCloseable {
    *       its size.
    *   <li>After a restore or a rollback, open the file again while online. An edit then clashes if
    *       an object that it read has another value, or was no longer cached when the edit ended. An
-   *       object that was only displayed counts as changed since, for a plain put. For a file
-   *       of release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
+   *       object that was only displayed counts as changed since, for a plain put. For a file of
+   *       release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
    *   <li>New objects keep their ids then, unless the database has no room for those, as when their
    *       shard came after the backup. They get others, as do the lost objects of such a shard that
    *       the edits read, and references in typed values follow. For plain bytes, see {@link

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
- * save fail. But a plain {@code put} or a deletion {@linkplain #clashes clashes} if a colleague has changed the object since the session first showed it.
+ * save fail. But a plain {@code put} or a deletion {@linkplain #clashes clashes} if a colleague has
+ * changed the object since the session first showed it.
  *
  * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
@@ -46,8 +47,8 @@ public interface EditingSession extends AutoCloseable {
    * @param id the object, index or set
    * @param type its stored type, such as {@code Pipe}, {@code Index<String>} or {@code Roots}. It
    *     is empty for plain bytes, and if it can no longer be told.
-   * @param versionRead the version that the edit read or, for a plain put or a deletion,
-   *     the one that the session first showed. For an entry, the commit at which that was so.
+   * @param versionRead the version that the edit read or, for a plain put or a deletion, the one
+   *     that the session first showed. For an entry, the commit at which that was so.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
@@ -218,17 +219,17 @@ public interface EditingSession extends AutoCloseable {
    *
    * <p>A plain {@code put} may store a value from any display, however old. So it also clashes if
    * another commit has changed the object since the session <em>first</em> showed it, and so does a
-   * deletion. That holds for the life of the session, or of its file: a redraw, a discard, a redo, a
-   * merge and a save do not end it. An alternative forgets its displays when it is closed. {@link
+   * deletion. That holds for the life of the session, or of its file: a redraw, a discard, a redo,
+   * a merge and a save do not end it. An alternative forgets its displays when it is closed. {@link
    * Transaction#modify} is made from what it is given, and never clashes for a display.
    *
    * <p>A session remembers up to three million objects, in a 32nd of the heap at most. Past that,
    * any object that it does not remember counts as shown by its first display.
    *
-   * <p>A key or a root clashes if it has changed since it was last shown.
-   * A session remembers about the last 200,000 entries that it displayed. Changing another key
-   * of those indexes may then clash if it has changed since the forgotten ones were shown, or if
-   * the history cannot tell, because it has expired or the leaf has had over 100 commits.
+   * <p>A key or a root clashes if it has changed since it was last shown. A session remembers about
+   * the last 200,000 entries that it displayed. Changing another key of those indexes may then
+   * clash if it has changed since the forgotten ones were shown, or if the history cannot tell,
+   * because it has expired or the leaf has had over 100 commits.
    */
   List<Clash> clashes();
 
@@ -254,7 +255,8 @@ public interface EditingSession extends AutoCloseable {
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.
    * @return the edits that have taken their places
-   * @throws ConflictException if an edit clashes with a version that is not in that list
+   * @throws ConflictException if an edit clashes with a version that is neither in that list nor
+   *     has been displayed
    * @throws NoSuchObjectException if a later edit read, changed or refers to anything that was
    *     written by a redone edit which creates objects without keys. Also if it changes or refers
    *     to an object whose key is no longer used.

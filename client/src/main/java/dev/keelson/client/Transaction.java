@@ -1,8 +1,8 @@
 package dev.keelson.client;
 
 import dev.keelson.client.internal.txn.Draft;
-import java.util.function.UnaryOperator;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** A view that can also write. It sees its own writes; others see all of them or none. */
 public interface Transaction extends View, Creator {

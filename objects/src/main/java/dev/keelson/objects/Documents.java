@@ -1,6 +1,5 @@
 package dev.keelson.objects;
 
-import dev.keelson.objects.internal.merge.FieldPuts;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.Membership;
@@ -12,6 +11,7 @@ import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
 import dev.keelson.objects.internal.codec.RoundTrip;
 import dev.keelson.objects.internal.codec.Written;
+import dev.keelson.objects.internal.merge.FieldPuts;
 import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.objects.internal.structures.TypedForms;
 import dev.keelson.protocol.Limits;
@@ -89,7 +89,7 @@ public final class Documents {
   }
 
   /**
-   * Like {@link ObjectTransaction#put}.
+   * Like {@link ObjectTransaction#put(Ref, Object)}.
    *
    * @param asRead what the program gives if it reads the stored fields and writes them unchanged
    * @throws WrongTypeException if that is not what is stored, or the value omits a stored field or
@@ -125,7 +125,10 @@ public final class Documents {
     replace(tx, ref, value, stored -> {});
   }
 
-  /** Like {@link ObjectTransaction#delete}. See {@link #put} for {@code asRead}. */
+  /**
+   * Like {@link ObjectTransaction#delete}. See {@link #put(ObjectTransaction, Ref, ObjectNode,
+   * Document)} for {@code asRead}.
+   */
   public static void delete(ObjectTransaction tx, Ref<?> ref, ObjectNode asRead) {
     remove(tx, ref, stored -> readWhole(stored, asRead));
   }

@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * A {@link ObjectTransaction#put(Ref, Object, Object) put(ref, from, to)} would change a field that
- * is no longer as in {@code from}. It has written nothing, and its transaction may go on. Running it
- * again does not help: show the user the present value.
+ * is no longer as in {@code from}. It has written nothing, and its transaction may go on. Running
+ * it again does not help: show the user the present value.
  */
 public final class StaleValueException extends KeelsonException {
   private final long id;
@@ -27,7 +27,9 @@ public final class StaleValueException extends KeelsonException {
     return id;
   }
 
-  /** The stored names of the fields that the put would change, and that have other values by now. */
+  /**
+   * The stored names of the fields that the put would change, and that have other values by now.
+   */
   public List<String> fields() {
     return List.of(fields);
   }

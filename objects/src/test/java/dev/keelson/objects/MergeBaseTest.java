@@ -41,7 +41,8 @@ class MergeBaseTest {
     DISPLAY_AFTER_A_CHECK,
     DISPLAY_AFTER_ANOTHER_EDIT,
     EARLIER_EDIT,
-    BODY
+    BODY,
+    MODIFY
   }
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
@@ -106,7 +107,7 @@ class MergeBaseTest {
     for (int last : new int[] {1, 3, 4}) {
       var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(50, last));
       assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 10)))
-          .isEqualTo(Optional.of(versions.getFirst()).filter(_ -> source == Source.DISPLAY));
+          .isEqualTo(certainSource(versions, source));
     }
   }
 
@@ -126,7 +127,8 @@ class MergeBaseTest {
   @EnumSource(names = {"DISPLAY_AFTER_A_CHECK", "EARLIER_EDIT"})
   void aCountThatBothHaveRaisedByOneDoesNotLookUnchanged(Source source) {
     var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
-    assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 1))).isEmpty();
+    assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 1)))
+        .isEqualTo(certainSource(versions, source));
   }
 
   @Test
@@ -138,12 +140,12 @@ class MergeBaseTest {
 
   @ParameterizedTest
   @ValueSource(ints = {-2, 10})
-  void aMergeThatNeedsAnUncertainBaseIsRefusedAndARedoKeepsBothChanges(int longer) {
+  void aMergeThatNeedsAnUncertainBaseIsRefused(int longer) {
     Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
     ObjectEditingSession session = ann.edit();
     session.read(view -> view.get(pipe));
     bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
-    session.write("cut", tx -> tx.modify(pipe, old -> new Pipe(old.bore, old.length + longer)));
+    session.write("cut", tx -> tx.put(pipe, new Pipe(50, tx.get(pipe).length + longer)));
     bob.write(tx -> tx.put(pipe, new Pipe(60, 4)));
     List<Clash> clashes = session.clashes();
 
@@ -155,9 +157,6 @@ class MergeBaseTest {
         .hasMessageContaining("Call merge");
 
     assertThat(session.clashes()).isEqualTo(clashes);
-    session.redo(clashes);
-    session.save();
-    assertThat(bob.<Pipe>read(view -> view.get(pipe))).isEqualTo(new Pipe(60, 4 + longer));
   }
 
   @Test
@@ -256,7 +255,8 @@ class MergeBaseTest {
   /** An edit that reads the second version and writes from the first may also have set it back. */
   private static <T> Optional<T> certainSource(List<T> versions, Source source) {
     return switch (source) {
-      case DISPLAY -> Optional.of(versions.getFirst());
+      case DISPLAY, EARLIER_EDIT -> Optional.of(versions.getFirst());
+      case MODIFY -> Optional.of(versions.get(1));
       default -> Optional.empty();
     };
   }
@@ -280,7 +280,11 @@ class MergeBaseTest {
           if (source == Source.DISPLAY_AFTER_A_CHECK) {
             tx.get(ref);
           }
-          tx.put(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
+          if (source == Source.MODIFY) {
+            tx.modify(ref, change);
+          } else {
+            tx.put(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
+          }
         });
     bob.write(tx -> tx.put(ref, versions.getLast()));
     List<Optional<T>> bases = new ArrayList<>();

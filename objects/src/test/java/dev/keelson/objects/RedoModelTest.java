@@ -190,7 +190,7 @@ class RedoModelTest {
         Ref<Hanger> hanger = home == Home.TABLE ? table.create(in, value) : in.create(value);
         byMeaning.put(one.meaning, hanger);
         switch (home) {
-          case LIST -> tx.put(route, new Route(List.copyOf(byMeaning.values())));
+          case LIST -> tx.modify(route, _ -> new Route(List.copyOf(byMeaning.values())));
           case SET -> set.add(tx, hanger);
           case INDEX -> index.put(tx, one.frame, hanger);
           case TABLE -> {}
@@ -203,7 +203,7 @@ class RedoModelTest {
       switch (op) {
         case STRENGTHEN -> tx.modify(held, old -> stronger(old, 1));
         case STRENGTHEN_IF_IT_EXISTS ->
-            tx.find(held).ifPresent(old -> tx.put(held, stronger(old, 1)));
+            tx.find(held).ifPresent(_ -> tx.modify(held, old -> stronger(old, 1)));
         case STRENGTHEN_ALL -> all(tx).forEach(each -> tx.modify(each, old -> stronger(old, 10)));
         case REMOVE -> remove(tx, held);
         case COUNT_IF_AT_HOME -> {

@@ -73,21 +73,6 @@ class SessionDisplayTest {
   }
 
   @Test
-  void redoingOrDisplayingAgainAcceptsTheNewerVersion() {
-    display();
-    colleagueSets(100);
-    put(7);
-    session.redo(session.clashes());
-    put(8);
-    session.save();
-
-    colleagueSets(200);
-    put(display() + 1);
-    session.save();
-    assertThat(saved()).isEqualTo(201);
-  }
-
-  @Test
   void theSessionsOwnSavesAndWhatItNeverShowedDoNotClash() {
     put(3);
     session.save();
@@ -230,7 +215,7 @@ class SessionDisplayTest {
         "add",
         tx -> {
           index.put(tx, 2, pipe);
-          tx.put(pipe, new Pipe(3));
+          tx.modify(pipe, _ -> new Pipe(3));
         });
     colleagueSets(100);
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(2);

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs a session beside a colleague, against a plain map. Every display must show the map with the
  * edits laid over it. A save must change just what the edits wrote, and pass only if they rest on
  * nothing stale or unseen that the user has not resolved. {@link RedoModelTest} has the edits that
- * create objects.
+ * create objects, and {@link MergeModelTest} those with a plain put.
  */
 class SessionModelTest {
   enum Home {
@@ -56,11 +56,8 @@ class SessionModelTest {
     final Map<Item, Object> writes = new HashMap<>();
     final Map<Item, Long> added = new HashMap<>();
 
-    /** The items whose committed values it replaced, although the display had shown others. */
+    /** The entries whose committed values it replaced, although the display had shown others. */
     final Set<Item> unseen = new HashSet<>();
-
-    /** The parts that the display had shown in their place. */
-    final List<Part> outdated = new ArrayList<>();
 
     @Nullable Item resolves;
     boolean hasBody;
@@ -246,7 +243,6 @@ class SessionModelTest {
         tx -> {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
-          made.outdated.clear();
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -255,13 +251,11 @@ class SessionModelTest {
         });
     assertAgrees(made.reads, after(edits.size()));
     if (!made.writes.isEmpty()
+        && written.kind() != Kind.PART
         && !isWritten(written)
         && shown.containsKey(written)
         && !shown.get(written).equals(committed.get(written))) {
       made.unseen.add(written);
-      if (shown.get(written) instanceof Part part) {
-        made.outdated.add(part);
-      }
     }
     edits.add(made);
   }
@@ -475,7 +469,6 @@ class SessionModelTest {
         seen.add(part);
       }
     }
-    seen.addAll(first.outdated);
     if (base != null) {
       assertThat(seen).containsOnly(base);
     }

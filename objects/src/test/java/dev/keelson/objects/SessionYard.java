@@ -125,7 +125,7 @@ final class SessionYard {
   void write(ObjectTransaction tx, Item item, Object value) {
     String name = NAMES.get(item.n);
     if (value instanceof Part part) {
-      tx.put(parts.get(item.n), part);
+      tx.modify(parts.get(item.n), _ -> part);
     } else if (item.kind == Kind.KEY) {
       var _ =
           value.equals(ABSENT)

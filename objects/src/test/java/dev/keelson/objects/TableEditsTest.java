@@ -40,6 +40,7 @@ class TableEditsTest {
     session.read(view -> view.get(block));
     bob.write(tx -> blocks.remove(tx, block));
     session.write("put back", tx -> blocks.add(tx, block));
+    bob.write(tx -> tx.put(block, new Block("new", ROOM)));
 
     keepMineAndSave(session);
 

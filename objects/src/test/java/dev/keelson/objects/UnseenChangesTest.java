@@ -44,8 +44,7 @@ class UnseenChangesTest {
     session.redo(session.clashes());
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
-    session.redo();
-    session.save();
+    assertThatThrownBy(session::redo).hasMessageContaining("plain put");
   }
 
   @Test

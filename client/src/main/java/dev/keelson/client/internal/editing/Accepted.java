@@ -51,13 +51,6 @@ final class Accepted {
     return versions.getOrDefault(id, 0L);
   }
 
-  boolean has(Clash clash) {
-    return clash
-        .entry()
-        .map(entry -> has(clash.id(), entry.key(), entry.currentId()))
-        .orElseGet(() -> clash.currentVersion() <= versionOf(clash.id()));
-  }
-
   boolean has(long index, Object key, long id) {
     return entries.contains(new Listed(index, key, id));
   }

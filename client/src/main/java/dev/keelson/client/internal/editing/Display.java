@@ -7,6 +7,7 @@ import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.MergedEntries;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.ShownEntries;
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
@@ -82,8 +83,9 @@ final class Display extends OverlayView
       return;
     } else if (at.isNumbered()) {
       notes.onObject(id, at.number());
-    } else if (overlay.find(id) instanceof Written unsaved) {
-      notes.onObject(id, Math.max(unsaved.replaces, 0));
+    } else if (edits.log().objects.after(edits.size(), id)
+        instanceof UnsavedObjects.State unsaved) {
+      notes.onObject(id, unsaved.shows());
     }
   }
 

@@ -1,10 +1,5 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.editing.log.UnsavedObjects;
-import dev.keelson.client.internal.editing.log.RecordedEdit;
-import java.util.stream.LongStream;
-import java.util.HashMap;
-import java.util.Map;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
@@ -13,9 +8,11 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.ShownVersions;
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
@@ -23,8 +20,11 @@ import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.view.OfflineView;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,9 +191,12 @@ final class Displays {
     for (int i = 0; i < read.length; i += 2) {
       versions.merge(read[i], read[i + 1], Math::min);
     }
-    for (long id : LongStream.concat(LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray())).toArray()) {
+    for (long id :
+        LongStream.concat(
+                LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray()))
+            .toArray()) {
       if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
-        versions.put(id, Math.max(unsaved.state().replaces, 0));
+        versions.put(id, unsaved.shows());
       }
     }
     versions.forEach(

@@ -106,9 +106,12 @@ final class PlainWrites {
     OptionalLong shown = state.shownVersions.of(id);
     long known;
     if (write.kind() == Write.Kind.DELETE) {
-      // A deletion stores no old value, so the user's word on a clash is enough.
-      long deleted = host.deletedParts.getOrDefault(id, id);
-      known = Math.max(shown.orElse(read), accepted.versionOf(deleted));
+      // A deletion stores no old value, so a redo on the user's word is enough.
+      long whole = host.deletedParts.getOrDefault(id, id);
+      boolean isAccepted =
+          read <= accepted.versionOf(whole)
+              || (isWrittenAgain(id) && state.shownVersions.hasShown(id, read));
+      known = isAccepted ? read : shown.orElse(read);
     } else if (!isPlainPut(write) || fromOwnReads.contains(id)) {
       return read;
     } else if (isWrittenAgain(id) && read > readBefore.getOrDefault(id, read)) {
@@ -121,9 +124,10 @@ final class PlainWrites {
     if (known >= (unsaved == null ? read : Math.min(read, unsaved.state().replaces))) {
       return read;
     }
-    boolean mayKnowLater =
-        unsaved == null && (host.draft.wasReadByBody(id) || state.shownVersions.isVaried(id));
-    madeFrom[n] = known <= 0 ? RecordedEdit.NO_BASE : mayKnowLater ? read : known;
+    boolean mayUseRead =
+        unsaved == null && write.kind() == Write.Kind.PUT && host.draft.wasReadByBody(id);
+    long latest = mayUseRead ? read : Math.min(read, state.shownVersions.newestOf(id));
+    madeFrom[n] = known <= 0 ? RecordedEdit.NO_BASE : latest;
     return known;
   }
 

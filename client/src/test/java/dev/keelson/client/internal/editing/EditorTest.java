@@ -173,14 +173,18 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
-  void aSavedRedoHasAcceptedTheColleaguesVersion() {
+  void aPutOfBytesOverAChangeSinceTheDisplayIsKeptOnlyOnPurpose() {
     session.read(EditorTest::sum);
     set(80, X);
-    move(X, Y, 10);
-    assertThat(session.redo(session.clashes())).hasSize(1);
+    for (int saves = 0; saves < 2; saves++) {
+      move(X, Y, 10);
+      assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("modify");
+      session.keepMine(session.clashes().getFirst());
+      session.save();
+    }
+    session.write("add", tx -> tx.modify(X, old -> bytes(value(tx, X) + 1)));
     session.save();
-    move(X, Y, 10);
-    assertThat(session.clashes()).isEmpty();
+    assertThat(read(db, X)).isEqualTo(61);
   }
 
   @ParameterizedTest
@@ -321,7 +325,7 @@ class EditorTest extends ScriptedTest {
     session.write(
         "first",
         tx -> {
-          tx.put(X, bytes(1));
+          tx.modify(X, old -> bytes(1));
           if (races.get()) {
             set(40, Y);
             db.snapshot().close();
@@ -340,7 +344,7 @@ class EditorTest extends ScriptedTest {
     set(5, X, Z);
     session.redo(session.clashes());
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
-    session.redo(session.clashes());
+    session.keepMine(session.clashes().getFirst());
     session.save();
     assertThat(read(db, Z)).isEqualTo(1);
   }

@@ -41,7 +41,9 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
       return isUnchanged(theirs, field) ? mine : null;
     }
     // The order of a set or a map is no change, but a new order is kept if nothing else changed.
-    return !areIdentical(mine, bases.getLast(), field) && isUnchanged(theirs, field) ? mine : theirs;
+    return !areIdentical(mine, bases.getLast(), field) && isUnchanged(theirs, field)
+        ? mine
+        : theirs;
   }
 
   /** The fields that both sides may have changed. */

@@ -7,7 +7,6 @@ import static dev.keelson.objects.internal.merge.FieldMerge.assemble;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.StaleValueException;
 import dev.keelson.objects.internal.codec.ObjectCodec;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -20,7 +19,8 @@ public final class FieldPuts {
 
   /** The object's next value, for a program with records. */
   public static <T> byte[] ofRecord(ObjectCodec<T> codec, long id, T from, T to, byte[] stored) {
-    // These refuse what a put would: of the stored value over itself, and of one value over the other.
+    // These refuse what a put would: of the stored value over itself, and of one value over the
+    // other.
     codec.encodeOver(codec.write(codec.decode(stored)), stored);
     byte[] first = codec.encode(from);
     byte[] next = codec.encodeOver(codec.write(to), first);
@@ -44,7 +44,9 @@ public final class FieldPuts {
     return new RecordMerge<>(codec, checked(id, base, mine, present)).choosing(field -> false);
   }
 
-  /** The object's next value, for a program that has checked that it reads all of the present one. */
+  /**
+   * The object's next value, for a program that has checked that it reads all of the present one.
+   */
   public static Document ofDocument(long id, Document from, Document to, Document present) {
     return checked(id, from, to, present).result(field -> present);
   }

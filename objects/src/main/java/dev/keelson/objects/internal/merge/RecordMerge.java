@@ -1,7 +1,5 @@
 package dev.keelson.objects.internal.merge;
 
-import dev.keelson.objects.internal.codec.Written;
-import dev.keelson.protocol.Limits;
 import static dev.keelson.objects.internal.merge.FieldMerge.agree;
 
 import dev.keelson.client.KeelsonException;
@@ -13,6 +11,8 @@ import dev.keelson.objects.internal.codec.FieldCoverage;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
 import dev.keelson.objects.internal.codec.RecordBinding;
+import dev.keelson.objects.internal.codec.Written;
+import dev.keelson.protocol.Limits;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -108,7 +108,8 @@ public final class RecordMerge<T> {
     Document given = Document.decode(codec.encode(result));
     Set<String> fields = sides.fields();
     record.fields().forEach(field -> fields.add(field.name()));
-    return encode(FieldMerge.assemble(record.name(), fields, field -> sourceOf(field, record, given)));
+    return encode(
+        FieldMerge.assemble(record.name(), fields, field -> sourceOf(field, record, given)));
   }
 
   private Document sourceOf(String field, RecordBinding record, Document given) {

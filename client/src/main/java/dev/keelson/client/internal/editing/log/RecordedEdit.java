@@ -62,9 +62,10 @@ public final class RecordedEdit implements Edit {
   final long[] replaced;
 
   /**
-   * For each write, {@link #REPLACED} unless it is a plain one over a later version than the session
-   * first showed. Then it is {@link #NO_BASE}, or the latest version that its value can come from,
-   * apart from those beneath an unsaved value. The version that it has read is the earliest.
+   * For each write, {@link #REPLACED} unless it is a plain one over a later version than the
+   * session first showed. Then it is {@link #NO_BASE}, or the latest version that its value can
+   * come from, apart from those beneath an unsaved value. The version that it has read is the
+   * earliest.
    */
   final long[] madeFrom;
 
@@ -89,8 +90,8 @@ public final class RecordedEdit implements Edit {
   public long newestShown = Long.MAX_VALUE;
 
   /**
-   * The objects that its body read and plainly put, before the session had ever shown them. No other
-   * plain put is redone over a change. Is set before the edit joins a log.
+   * The objects that its body read and plainly put, before the session had ever shown them. No
+   * other plain put is redone over a change. Is set before the edit joins a log.
    */
   public ObjectSet putsFromOwnReads = ObjectSet.EMPTY;
 
@@ -153,7 +154,10 @@ public final class RecordedEdit implements Edit {
         + sumsRead.values().stream().mapToLong(parts -> (long) PART_BYTES * parts.size()).sum()
         + creations.heapBytes()
         + (long) PAGE_BYTES
-            * (reads.pageCount() + putsFromOwnReads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
+            * (reads.pageCount()
+                + putsFromOwnReads.pageCount()
+                + objects.readUnsaved().pageCount()
+                + objects.nodes().pageCount());
   }
 
   /** The oldest version of a committed object that it rests on, if it has read the object. */

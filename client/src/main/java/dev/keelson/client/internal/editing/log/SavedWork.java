@@ -53,14 +53,18 @@ public final class SavedWork {
    */
   public static void countAsShown(
       RecordedEdit saved, View present, ShownVersions objects, ShownEntries entries) {
+    long savedAt = present.version(saved.evidence.seal());
     for (long id : saved.written()) {
       if (objects.of(id).isPresent()) {
         long version = Rebase.read(present, id, Evidences.digest(saved.value(id))).version();
-        objects.onSaved(id, saved.versionRead(id).isEmpty() ? 0 : saved.versionReplaced(id), version);
+        if (version == EditRevision.STALE) {
+          objects.onSaved(id, Long.MAX_VALUE, savedAt);
+        } else {
+          objects.onSaved(id, saved.reads.contains(id) ? saved.versionReplaced(id) : 0, version);
+        }
       }
     }
 
-    long savedAt = present.version(saved.evidence.seal());
     saved.indexes.forEach(
         (index, use) ->
             use.changed()
@@ -86,7 +90,9 @@ public final class SavedWork {
       if (objects.get(id) instanceof Write saved) {
         committed.add(id);
         restOn(edit, saved, present);
-      } else if (everWritten.contains(id) && kept.origin != Step.Origin.RESOLVED && !mayBeStale(edit, id)) {
+      } else if (everWritten.contains(id)
+          && kept.origin != Step.Origin.RESOLVED
+          && !mayBeStale(edit, id)) {
         edit.reads.remove(id); // The kept edit that wrote it first has that read.
       }
     }

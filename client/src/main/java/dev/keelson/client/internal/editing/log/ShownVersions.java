@@ -4,6 +4,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The version of each object that a session first showed, and whether it has shown others. The
- * session's own save takes the place of that version, unless a colleague's came between.
+ * The version of each object that a session first showed, and the latest that it has shown. The
+ * session's own save takes the place of the first, unless a colleague's came between.
  *
  * <p>Past its bound it forgets the pages that were shown longest ago. From then on, any object that
  * it does not know counts as shown by the first display, which can only add clashes.
@@ -28,15 +29,12 @@ public final class ShownVersions {
    */
   private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private static final int PAGE_BYTES = 112;
+  private static final int PAGE_BYTES = 104;
+  private static final int LATER_BYTES = 88;
 
   /** One number for each slot in the mask, in order of slot. */
   private static final class Page {
     long slots;
-
-    /** The slots whose objects have been shown in several versions. */
-    long varied;
-
     long[] numbers = new long[1];
 
     int indexOf(long bit) {
@@ -50,6 +48,10 @@ public final class ShownVersions {
 
   private final long mostBytes;
   private final SequencedMap<Long, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The latest version of each object that has been shown in several. */
+  private final Map<Long, Long> later = new HashMap<>();
+
   private long bytes;
   private long newest;
   private boolean hasForgotten;
@@ -76,7 +78,7 @@ public final class ShownVersions {
   }
 
   public synchronized long bytes() {
-    return bytes;
+    return bytes + (long) LATER_BYTES * later.size();
   }
 
   /** Any version after this number is a colleague's change since the object was first shown. */
@@ -88,25 +90,30 @@ public final class ShownVersions {
     return hasForgotten ? OptionalLong.of(earliest) : OptionalLong.empty();
   }
 
-  /** Whether the object may have been shown in another version than the first. */
-  public synchronized boolean isVaried(long id) {
-    return hasForgotten || (pageWith(id) instanceof Page page && (page.varied & Ids.bit(id)) != 0);
+  /** Whether this version of the object, or a later one, is known to have been shown. */
+  public synchronized boolean hasShown(long id, long version) {
+    return version <= last(id);
+  }
+
+  /** No later version of the object has been shown. */
+  public synchronized long newestOf(long id) {
+    return hasForgotten ? Long.MAX_VALUE : last(id);
+  }
+
+  private long last(long id) {
+    return later.get(id) instanceof Long version ? version : of(id).orElse(0);
   }
 
   /** Notes a version that was shown, and that was still current at a commit. */
   public synchronized void put(long id, long version, long currentAt) {
-    long first = of(id).orElse(version);
+    long first = Math.min(of(id).orElse(version), version);
+    long last = pageWith(id) == null ? version : Math.max(last(id), version);
     earliest = Math.min(earliest, currentAt);
-    if (version > newest && unstored != null) {
-      unstored.add(Ids.page(id));
-    }
-    newest = Math.max(newest, version);
-    set(id, Math.min(first, version), first != version);
+    set(id, first, last);
   }
 
-  /** An object that is varied stays so. */
-  private void set(long id, long version, boolean isVaried) {
-    newest = Math.max(newest, version);
+  private void set(long id, long first, long last) {
+    newest = Math.max(newest, last);
     Page page = pages.get(Ids.page(id));
     if (page == null) {
       page = new Page();
@@ -116,8 +123,11 @@ public final class ShownVersions {
     }
     int index = page.indexOf(Ids.bit(id));
     boolean isNew = (page.slots & Ids.bit(id)) == 0;
-    long varied = page.varied | (isVaried ? Ids.bit(id) : 0);
-    if (unstored != null && (isNew || page.numbers[index] != version || page.varied != varied)) {
+    Long lastBefore = last > first ? later.put(id, last) : later.remove(id);
+    if (unstored != null
+        && (isNew
+            || page.numbers[index] != first
+            || (lastBefore == null ? first : lastBefore) != last)) {
       unstored.add(Ids.page(id));
     }
     if (isNew) {
@@ -128,12 +138,14 @@ public final class ShownVersions {
       System.arraycopy(page.numbers, index, page.numbers, index + 1, size - index);
       page.slots |= Ids.bit(id);
     }
-    page.numbers[index] = version;
-    page.varied = varied;
+    page.numbers[index] = first;
     bytes += page.bytes();
-    while (bytes > mostBytes) {
+    while (bytes() > mostBytes) {
       Map.Entry<Long, Page> oldest = pages.pollFirstEntry();
       bytes -= oldest.getValue().bytes();
+      for (long rest = oldest.getValue().slots; rest != 0; rest &= rest - 1) {
+        later.remove(Ids.of(oldest.getKey(), Long.numberOfTrailingZeros(rest)));
+      }
       if (unstored != null) {
         unstored.remove(oldest.getKey());
       }
@@ -173,7 +185,11 @@ public final class ShownVersions {
   public synchronized void onSaved(long id, long replaced, long version) {
     of(id)
         .ifPresent(
-            first -> set(id, replaced <= first ? Math.max(first, version) : first, replaced > first));
+            first ->
+                set(
+                    id,
+                    replaced <= first ? Math.max(first, version) : first,
+                    Math.max(last(id), version)));
   }
 
   public synchronized boolean hasChanges() {
@@ -185,8 +201,8 @@ public final class ShownVersions {
   }
 
   /**
-   * The stored form of what has changed since the last call, or of all. An object that is varied
-   * comes twice: with {@link #newest}, and then with its first version.
+   * The stored form of what has changed since the last call, or of all. An object that was shown in
+   * several versions comes twice: with the latest, and then with the first.
    */
   public synchronized Step.Versions takeChanges(boolean all) {
     LongStream.Builder ids = LongStream.builder();
@@ -196,9 +212,9 @@ public final class ShownVersions {
       int index = 0;
       for (long rest = page.slots; rest != 0; rest &= rest - 1) {
         long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
-        if ((page.varied & Ids.bit(id)) != 0) {
+        if (later.get(id) instanceof Long last) {
           ids.add(id);
-          numbers.add(newest);
+          numbers.add(last);
         }
         ids.add(id);
         numbers.add(page.numbers[index++]);
@@ -213,14 +229,19 @@ public final class ShownVersions {
     hasForgotten |= stored.hasForgotten();
     earliest = Math.min(earliest, stored.earliest());
     for (int i = 0; i < stored.ids().length; i++) {
-      if (BaseView.isObject(stored.ids()[i])) {
-        set(stored.ids()[i], stored.numbers()[i], i > 0 && stored.ids()[i - 1] == stored.ids()[i]);
+      long id = stored.ids()[i];
+      if (BaseView.isObject(id)) {
+        set(
+            id,
+            stored.numbers()[i],
+            stored.numbers()[i > 0 && stored.ids()[i - 1] == id ? i - 1 : i]);
       }
     }
   }
 
   public synchronized void clear() {
     pages.clear();
+    later.clear();
     bytes = 0;
     newest = 0;
     hasForgotten = false;

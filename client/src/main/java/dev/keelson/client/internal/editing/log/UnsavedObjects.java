@@ -21,6 +21,7 @@ public final class UnsavedObjects {
    *
    * @param position the edit's place in the log
    * @param kind how it will be committed, given the writes before it
+   * @param shows the latest committed version of which a display of it may show something
    */
   public record State(
       long edit,
@@ -29,6 +30,7 @@ public final class UnsavedObjects {
       byte[] value,
       OverlayView.Written state,
       boolean created,
+      long shows,
       @Nullable State previous)
       implements Draft.Unsaved {}
 
@@ -64,13 +66,16 @@ public final class UnsavedObjects {
 
   /** The writes of the log's first so many edits. */
   OverlayView.Overlay overlay(int edits) {
-    return id -> {
-      State unsaved = latest.get(id);
-      while (unsaved != null && unsaved.position >= edits) {
-        unsaved = unsaved.previous;
-      }
-      return unsaved == null ? null : unsaved.state;
-    };
+    return id -> after(edits, id) instanceof State unsaved ? unsaved.state : null;
+  }
+
+  /** An object's state after the log's first so many edits, if they write it. */
+  public @Nullable State after(int edits, long id) {
+    State unsaved = latest.get(id);
+    while (unsaved != null && unsaved.position >= edits) {
+      unsaved = unsaved.previous;
+    }
+    return unsaved;
   }
 
   void add(RecordedEdit edit, int position) {
@@ -83,6 +88,8 @@ public final class UnsavedObjects {
       Write.Kind kind = write.kind();
       long replaces = edit.replaced[i];
       boolean created = edit.objects.created().contains(write.id());
+      long shows =
+          Math.max(0, edit.madeFrom[i] == RecordedEdit.REPLACED ? replaces : edit.madeFrom[i]);
       if (previous != null) {
         previous.state.dropDecoded();
       }
@@ -90,19 +97,13 @@ public final class UnsavedObjects {
         kind = kind == Write.Kind.BLIND ? previous.kind : kind;
         replaces = previous.state.replaces;
         created = previous.created;
+        shows = previous.shows;
       }
       var state =
           new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
       latest.put(
           write.id(),
-          new State(
-              edit.serial,
-              position,
-              kind,
-              write.value(),
-              state,
-              created,
-              previous));
+          new State(edit.serial, position, kind, write.value(), state, created, shows, previous));
     }
   }
 
@@ -128,7 +129,9 @@ public final class UnsavedObjects {
         LongStream.of(ids)
             .map(
                 id ->
-                    latest.get(id) instanceof State state && !state.created && state.kind != Write.Kind.BLIND
+                    latest.get(id) instanceof State state
+                            && !state.created
+                            && state.kind != Write.Kind.BLIND
                         ? version.applyAsLong(id, state)
                         : 0)
             .toArray());
