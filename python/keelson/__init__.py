@@ -14,6 +14,7 @@ from ._errors import (
     NoSuchObjectError,
     OverloadedError,
     SnapshotTooOldError,
+    StaleValueError,
     UnavailableError,
     WrongTypeError,
 )
@@ -61,6 +62,7 @@ __all__ = [
     "RefSet",
     "Root",
     "SnapshotTooOldError",
+    "StaleValueError",
     "StoredSet",
     "Sum",
     "Table",

@@ -62,6 +62,15 @@ class SnapshotTooOldError(KeelsonError):
     """The servers no longer have the versions that the transaction needs."""
 
 
+class StaleValueError(KeelsonError):
+    """A `put` would change a field that is no longer as in the value that it started from."""
+
+    def __init__(self, message: str, fields: Iterable[str] = ()) -> None:
+        super().__init__(message)
+        self.fields = list(fields)
+        """Their stored names."""
+
+
 class UnavailableError(KeelsonError):
     """The cluster did not answer in time. The call did nothing."""
 
@@ -81,4 +90,6 @@ def error_in(answer: dict[str, Any]) -> Exception:
         return InDoubtError(answer["message"], answer["transaction"])
     if answer["error"] == "Constraint":
         return ConstraintError(answer["message"], answer["members"])
+    if answer["error"] == "StaleValue":
+        return StaleValueError(answer["message"], answer["fields"])
     return _BY_KIND.get(answer["error"], KeelsonError)(answer["message"])

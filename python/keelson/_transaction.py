@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar, cast
 
 from ._absences import keep_nested_blanks, left_unstored
@@ -144,16 +145,39 @@ class Transaction(View):
                 raise
         return [self._created(target, id, it) for id, (_, it) in zip(ids, written, strict=True)]
 
-    def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
+    def put(self, ref: Ref[T], value: T, to: T | None = None, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.
 
         Raises `WrongTypeError` if the class does not read the stored object whole. With `force`,
         whatever the value does not hold is discarded instead.
+
+        `put(ref, value, to)` is for a value that was read earlier. It writes only the fields in
+        which `to` differs from it, and raises `StaleValueError` if one of those has changed since.
         """
+        if to is not None:
+            if force:
+                raise ValueError("A put takes `to` or `force`, and not both")
+            self._put_fields(ref, value, to)
+            return
         name, fields = objects_of(checked(ref, Ref).target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
         self._made[ref.id] = {ref.target: left_unstored(fields)}
+
+    def _put_fields(self, ref: Ref[T], value: T, to: T) -> None:
+        objects = objects_of(checked(ref, Ref).target)
+        (kind, before), (name, after) = objects.write_object(value), objects.write_object(to)
+        if kind != name:
+            raise WrongTypeError(f"Cannot change object {ref.id}: a {kind} cannot become a {name}")
+        with self._original(ref) as (original, stored):
+            original.fit_change(before, after)
+            as_read = original.as_read()
+        self._call("put", object=ref.id, type=name, value=after, asRead=as_read, **{"from": before})
+        try:
+            self._as_read(ref, None)  # The class may refuse this combination of fields.
+        except Exception:
+            self._call("put", object=ref.id, type=name, value=stored["value"], force=True)
+            raise
 
     def modify(self, ref: Ref[T], change: Callable[[T], T]) -> T:
         """Replaces an object's value by a function of it, and returns the new value."""
@@ -237,14 +261,19 @@ class Transaction(View):
 
         It also fits the fields that are to replace the object, if there are any, to what is stored.
         """
+        with self._original(ref) as (original, _):
+            if successor is not None:
+                original.fit(successor)
+            return original.as_read()
+
+    @contextmanager
+    def _original(self, ref: Ref[Any]) -> Iterator[tuple[Original, Json]]:
+        """The object that is about to be changed, and its stored form."""
         ((_, copy),) = self._fetch([ref])
         stored = (copy or _missing(ref)).stored
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
-            original = Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {}))
-            if successor is not None:
-                original.fit(successor)
-            return original.as_read()
+            yield Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {})), stored
         except WrongTypeError as error:
             raise WrongTypeError(f"Cannot change object {ref.id}: {error}") from None

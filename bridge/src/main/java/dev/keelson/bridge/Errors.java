@@ -13,6 +13,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.objects.StaleValueException;
 import dev.keelson.objects.WrongTypeException;
 import java.io.UncheckedIOException;
 
@@ -30,6 +31,7 @@ final class Errors {
       case InDoubtException e -> answer.put("transaction", e.transactionId());
       case ConflictException e -> answer.put("object", e.id());
       case ConstraintException e -> answer.set("members", Json.MAPPER.valueToTree(e.members()));
+      case StaleValueException e -> answer.set("fields", Json.MAPPER.valueToTree(e.fields()));
       default -> answer;
     };
   }
@@ -46,6 +48,7 @@ final class Errors {
   static boolean isRefusal(RuntimeException failure) {
     return failure instanceof IllegalArgumentException
         || failure instanceof WrongTypeException
+        || failure instanceof StaleValueException
         || failure instanceof NoSuchObjectException
         || failure instanceof LimitExceededException;
   }
@@ -63,6 +66,7 @@ final class Errors {
       case NoSuchObjectException e -> "NoSuchObject";
       case OverloadedException e -> "Overloaded";
       case SnapshotTooOldException e -> "SnapshotTooOld";
+      case StaleValueException e -> "StaleValue";
       case UnavailableException e -> "Unavailable";
       case WrongTypeException e -> "WrongType";
       case KeelsonException e -> "Failed";

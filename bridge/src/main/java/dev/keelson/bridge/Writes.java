@@ -49,7 +49,13 @@ final class Writes {
   private static void change(ObjectTransaction tx, ProgramCall call) {
     switch (call.op()) {
       case "put" -> {
-        if (call.flag("force")) {
+        if (call.has("from")) {
+          if (call.flag("force")) {
+            throw new IllegalArgumentException("A put takes \"from\" or \"force\", and not both");
+          }
+          Document from = new Document(call.text("type"), call.fields("from"));
+          Documents.put(tx, call.ref("object"), call.fields("asRead"), from, call.document());
+        } else if (call.flag("force")) {
           Documents.forcePut(tx, call.ref("object"), call.document());
         } else {
           Documents.put(tx, call.ref("object"), call.fields("asRead"), call.document());

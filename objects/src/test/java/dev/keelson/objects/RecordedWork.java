@@ -208,7 +208,7 @@ final class RecordedWork {
       default -> {
         long mass = tx.get(part).mass;
         saw(part.id(), 0, mass);
-        tx.put(part, new Part(mass + 1));
+        tx.modify(part, _ -> new Part(mass + 1));
         set(part.id(), 0, mass + 1);
       }
     }
@@ -228,7 +228,7 @@ final class RecordedWork {
             which == 0 ? tx.createIndex(Integer.class, Part.class) : old.tags,
             which == 1 ? tx.createSet(Part.class) : old.members,
             which == 2 ? tx.createSum() : old.mass);
-    tx.put(ref, zone);
+    tx.modify(ref, _ -> zone);
     IntStream.range(0, 3).forEach(i -> set(ref.id(), i, zone.ids().get(i)));
     if (which == 2) {
       set(zone.mass.id(), Cell.SUM, 0L);

@@ -100,7 +100,7 @@ final class Body {
       } else if (tx.get(id) instanceof byte[] old) {
         run.read(id, old);
         byte[] value = run.value(catalogue.lengthOf(id));
-        tx.put(id, value);
+        tx.modify(id, _ -> value);
         run.put(id, value);
       } else {
         run.read(id, null);

@@ -231,7 +231,7 @@ final class TableWork {
     } else if (ship.parts.intersecting(tx, SPAN, part.span).findAny().isPresent()) {
       return false;
     } else if (chosen != null) {
-      tx.put(chosen, part);
+      tx.modify(chosen, _ -> part);
     } else {
       ship.parts.create(tx, part);
       ship.count.add(tx, 1);

@@ -259,6 +259,7 @@ record Fittings(Run run) {
     switch (run.random.nextInt(4)) {
       case 0 -> run.tx().forcePut(ref, fitting);
       case 1 -> run.tx().overwrite(ref, fitting);
+      case 2 -> run.tx().modify(ref, _ -> fitting);
       default -> run.tx().put(ref, fitting);
     }
 

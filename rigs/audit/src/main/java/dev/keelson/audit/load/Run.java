@@ -77,7 +77,7 @@ final class Run {
     byte[] old = get(id);
     if (old != null) {
       byte[] value = Bytes.edited(old);
-      tx().raw().put(id, value);
+      tx().raw().modify(id, _ -> value);
       wrote(id, value);
     }
   }

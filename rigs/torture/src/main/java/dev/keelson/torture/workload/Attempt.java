@@ -76,7 +76,7 @@ final class Attempt {
   /** Extends a list that this run has read. */
   void append(Transaction tx, long key, Value list) {
     Value longer = list.append(id);
-    tx.put(key, longer.bytes());
+    tx.modify(key, _ -> longer.bytes());
     wrote(key, Change.APPEND, longer.checksum());
   }
 

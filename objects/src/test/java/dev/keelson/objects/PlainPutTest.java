@@ -1,0 +1,221 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A plain put clashes if a colleague has changed the object since the session first showed it. */
+class PlainPutTest {
+  record Pipe(String name, int bore, int length) {
+    Pipe withName(String name) {
+      return new Pipe(name, bore, length);
+    }
+
+    Pipe withBore(int bore) {
+      return new Pipe(name, bore, length);
+    }
+  }
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe("main", 50, 1)));
+  ObjectEditingSession session = ann.edit();
+
+  @Test
+  void aRedrawHidesNoChange() {
+    Pipe dialog = display();
+    colleagueLengthens();
+    display();
+    put(dialog.withBore(80));
+    assertSaveClashes();
+
+    session.merge(session.clashes().getFirst(), Pipe.class, field -> !field.equals("length"));
+    assertThat(saved()).isEqualTo(new Pipe("main", 80, 9));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void neitherARedoNorAMergeNorTheirSaveHidesAChange(boolean redoes, boolean saves) {
+    widen();
+    Pipe dialog = display();
+    colleagueLengthens();
+    if (redoes) {
+      session.redo(session.clashes());
+    } else {
+      session.merge(session.clashes().getFirst(), Pipe.class, _ -> true);
+    }
+    if (saves) {
+      session.save();
+    }
+    put(dialog.withName("riser"));
+    assertSaveClashes();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,false"})
+  void theRedoOfAPutDoesNotUndoAColleague(boolean isShownBySession, boolean bodyReads) {
+    Pipe dialog = isShownBySession ? display() : ann.read(view -> view.get(pipe));
+    session.write(
+        "OK",
+        tx -> {
+          if (bodyReads) {
+            tx.get(pipe);
+          }
+          tx.put(pipe, dialog.withBore(80));
+        });
+    colleagueLengthens();
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isExactlyInstanceOf(KeelsonException.class)
+        .hasMessageContainingAll("\"OK\"", "Merge", "modify", "put(ref, from, to)");
+    assertSaveClashes();
+    session.merge(session.clashes().getFirst(), Pipe.class, _ -> false);
+    assertThat(saved()).isEqualTo(new Pipe("main", 80, 9));
+  }
+
+  @Test
+  void aPutOfWhatItsBodyReadIsRedoneIfTheObjectHadNeverBeenShown() {
+    session.write("widen", tx -> tx.put(pipe, tx.get(pipe).withBore(80)));
+    display();
+    colleagueLengthens();
+    session.redo(session.clashes());
+    assertThat(saved()).isEqualTo(new Pipe("main", 80, 9));
+  }
+
+  @Test
+  void aPutIsRedoneForAClashElsewhereUnlessThatChangesWhatItReplaces() {
+    Ref<Pipe> branch = bob.update(tx -> tx.create(new Pipe("branch", 25, 1)));
+    session.write("match", tx -> tx.modify(branch, old -> old.withBore(tx.get(pipe).bore)));
+    Pipe dialog = session.read(view -> view.get(branch));
+    session.write("rename", tx -> tx.put(branch, dialog.withName("spur")));
+
+    colleagueLengthens();
+    assertThat(session.redo(session.clashes())).hasSize(2);
+    bob.write(tx -> tx.modify(pipe, old -> old.withBore(65)));
+    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("plain put");
+  }
+
+  @Test
+  void theOtherTwoCallsDoNotClashForADisplay() {
+    Pipe dialog = display();
+    colleagueLengthens();
+    widen();
+    session.write("OK", tx -> tx.put(pipe, dialog, dialog.withName("riser")));
+    assertThat(saved()).isEqualTo(new Pipe("riser", 80, 9));
+  }
+
+  @Test
+  void aModifyDoesNotVouchForAPutInTheSameEdit() {
+    Pipe dialog = display();
+    colleagueLengthens();
+    session.write(
+        "both",
+        tx -> {
+          tx.put(pipe, dialog);
+          tx.modify(pipe, old -> old.withBore(80));
+        });
+    assertSaveClashes();
+  }
+
+  @Test
+  void whatAnUpdateReturnsCountsAsShown() {
+    Pipe dialog = session.update("widen", tx -> tx.modify(pipe, old -> old.withBore(80)));
+    session.save();
+    colleagueLengthens();
+    put(dialog.withName("riser"));
+    assertSaveClashes();
+  }
+
+  @Test
+  void anUndoOfTheSessionsSaveCountsAsAColleaguesChange() {
+    widen();
+    Pipe dialog = display();
+    bob.history().undo(session.save());
+    put(dialog.withName("riser"));
+    assertThat(session.clashes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileRemembersWhatItFirstShowed(boolean redrawsBeforeClosing, @TempDir Path folder) {
+    session = ann.edit(folder.resolve("work"));
+    Pipe dialog = display();
+    colleagueLengthens();
+    if (redrawsBeforeClosing) {
+      display();
+    }
+    session.close();
+    session = ann.edit(folder.resolve("work"));
+    display();
+    put(dialog.withBore(80));
+    assertSaveClashes();
+  }
+
+  @Test
+  void theSaveOfACopyOfTheFileHidesNoChange(@TempDir Path folder) throws IOException {
+    session = ann.edit(folder.resolve("work"));
+    Pipe dialog = display();
+    colleagueLengthens();
+    widen();
+    ann.edit(Files.copy(folder.resolve("work"), folder.resolve("copy"))).save();
+    put(dialog.withBore(80).withName("riser"));
+    session.discard(session.edits().getFirst());
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    session.clashes().forEach(clash -> session.discard(clash.edit()));
+
+    put(dialog);
+    assertSaveClashes();
+  }
+
+  @Test
+  void aDeletionClashesTooAndARedoAcceptsIt() {
+    display();
+    colleagueLengthens();
+    display();
+    widen();
+    session.write("delete", tx -> tx.delete(pipe));
+    assertSaveClashes();
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<Boolean>read(view -> view.find(pipe).isPresent())).isFalse();
+  }
+
+  private Pipe display() {
+    return session.read(view -> view.get(pipe));
+  }
+
+  private void put(Pipe value) {
+    session.write("put", tx -> tx.put(pipe, value));
+  }
+
+  private void widen() {
+    session.write("widen", tx -> tx.modify(pipe, old -> old.withBore(80)));
+  }
+
+  private void colleagueLengthens() {
+    bob.write(tx -> tx.modify(pipe, old -> new Pipe(old.name, old.bore, 9)));
+  }
+
+  private void assertSaveClashes() {
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(bob.<Pipe>read(view -> view.get(pipe)).length).isEqualTo(9);
+  }
+
+  private Pipe saved() {
+    session.save();
+    return bob.read(view -> view.get(pipe));
+  }
+}

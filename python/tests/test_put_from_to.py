@@ -1,0 +1,71 @@
+import unittest
+from dataclasses import dataclass, make_dataclass, replace
+
+import keelson
+from keelson import Ref
+
+from .cluster import connection
+
+
+@dataclass(frozen=True)
+class Span:
+    start: int
+    end: int
+
+    def __post_init__(self):
+        if self.start > self.end:
+            raise ValueError("it runs backwards")
+
+
+NamedSpan = make_dataclass("Span", [("start", int), ("end", int), ("name", str, "")], frozen=True)
+
+
+class PutFromToTest(unittest.TestCase):
+    def setUp(self):
+        self.db = connection("ada")
+        self.first = Span(0, 9)
+        self.ref = self.db.update(lambda tx: tx.create(self.first))
+
+    def value(self, ref=None):
+        return self.db.read(lambda view: view.get(ref or self.ref))
+
+    def test_it_keeps_a_change_of_another_field(self):
+        self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
+        self.db.write(lambda tx: tx.put(self.ref, self.first, Span(2, 9)))
+        self.assertEqual(self.value(), Span(2, 7))
+
+    def test_a_stale_field_is_refused_and_the_transaction_goes_on(self):
+        def body(tx):
+            tx.put(self.ref, Span(2, 9))
+            with self.assertRaises(keelson.StaleValueError) as refusal:
+                tx.put(self.ref, self.first, Span(2, 8))
+            return refusal.exception.fields
+
+        self.assertEqual(self.db.update(body), ["start"])
+        self.assertEqual(self.value(), Span(2, 9))
+
+    def test_the_class_checks_the_combination(self):
+        def body(tx):
+            tx.put(self.ref, Span(0, 3))
+            with self.assertRaisesRegex(keelson.WrongTypeError, "it runs backwards"):
+                tx.put(self.ref, self.first, Span(6, 9))
+
+        self.db.write(body)
+        self.assertEqual(self.value(), Span(0, 3))
+
+    def test_an_absent_field_stays_absent_until_it_is_changed(self):
+        named, document = Ref(NamedSpan, self.ref.id), Ref(keelson.Document, self.ref.id)
+        old = self.value(named)
+        self.db.write(lambda tx: tx.put(named, old, replace(old, start=2)))
+        self.assertEqual(self.value(document).fields, {"start": 2, "end": 9})
+        self.db.write(lambda tx: tx.put(named, old, replace(old, name="bay")))
+        self.assertEqual(self.value(named), NamedSpan(2, 9, "bay"))
+        with self.assertRaisesRegex(keelson.WrongTypeError, "name"):
+            self.db.write(lambda tx: tx.put(self.ref, self.first, Span(0, 8)))
+
+    def test_it_takes_documents(self):
+        document = Ref(keelson.Document, self.ref.id)
+        old, new = (keelson.Document("Span", {"start": n, "end": 9}) for n in (0, 2))
+        self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
+        self.db.write(lambda tx: tx.put(document, old, new))
+        self.assertEqual(self.value(), Span(2, 7))
