@@ -47,7 +47,7 @@ class PutFromToTest(unittest.TestCase):
     def test_the_class_checks_the_combination(self):
         def body(tx):
             tx.put(self.ref, Span(0, 3))
-            with self.assertRaisesRegex(keelson.WrongTypeError, "it runs backwards"):
+            with self.assertRaisesRegex(ValueError, "it runs backwards"):
                 tx.put(self.ref, self.first, Span(6, 9))
 
         self.db.write(body)

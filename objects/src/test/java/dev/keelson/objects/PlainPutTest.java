@@ -172,7 +172,7 @@ class PlainPutTest {
     widen();
     ann.edit(Files.copy(folder.resolve("work"), folder.resolve("copy"))).save();
     put(dialog.withBore(80).withName("riser"));
-    session.discard(session.edits().getFirst());
+    assertThat(session.discard(session.clashes().getFirst().edit())).hasSize(1);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
     session.clashes().forEach(clash -> session.discard(clash.edit()));
 

@@ -331,7 +331,7 @@ class EditorTest extends ScriptedTest {
             db.snapshot().close();
           }
         });
-    session.write("second", tx -> tx.put(Y, tx.get(X)));
+    session.write("second", tx -> tx.modify(Y, old -> bytes(value(tx, X))));
     set(5, X);
     races.set(true);
     assertThatThrownBy(() -> session.redo(session.clashes())).isInstanceOf(ConflictException.class);

@@ -19,7 +19,7 @@ class ShownVersionsTest {
     Map<Long, Long> first = new HashMap<>();
     Map<Long, Long> last = new HashMap<>();
     for (long version = 1; version < 1000; version++) {
-      long id = Ids.of(1 + random.nextInt(5), random.nextInt(Ids.SLOTS));
+      long id = Ids.of(2 + random.nextInt(5), random.nextInt(Ids.SLOTS));
       ShownVersions display = new ShownVersions();
       display.put(id, version, version);
       session.putAll(display, version, new SaveAttempt());
