@@ -1,5 +1,7 @@
 # A merge was given a guessed base
 
+**Replaced.** [The library now merges by stored field](decisions/merges-by-stored-field.md).
+
 **Found by** an independent model tester and `SessionModelTest`, after [the last fix](a-merge-by-field-undid-a-colleagues-change.md).
 
 **How it showed.** Ada displayed a length of 1, and Bo made it 3. If her edit read 3 and stored 1, the base had 1, so a merge by field dropped her change.

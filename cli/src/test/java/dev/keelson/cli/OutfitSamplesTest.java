@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -172,6 +173,26 @@ class OutfitSamplesTest extends SamplesFixture {
               Pipe theirs = SampleShip.pipe(number, pipes).orElseThrow();
               Pipe saved = db.read(view -> view.get(pipes.get(number)));
               assertThat(saved).isEqualTo(number == 20 ? SampleEdits.renamed(theirs) : theirs);
+            }
+          }
+        });
+  }
+
+  @Test
+  void clashesInAnOldFileAreMergedByFieldWithoutAQuestion() throws IOException {
+    unpackCluster(Release.SIXTH);
+    Path file = copyOf(Release.SIXTH, "clashing.work");
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options);
+              var session = db.edit(file)) {
+            session.clashes().forEach(clash -> session.merge(clash, Pipe.class, Assertions::fail));
+            session.save();
+            List<Ref<Pipe>> pipes = pipes(db);
+            for (int number : List.of(20, 22, 23)) {
+              Pipe saved = db.read(view -> view.get(pipes.get(number)));
+              assertThat(saved)
+                  .isEqualTo(SampleEdits.renamed(SampleShip.pipe(number, pipes).orElseThrow()));
             }
           }
         });

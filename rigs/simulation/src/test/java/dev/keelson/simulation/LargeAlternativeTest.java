@@ -116,7 +116,7 @@ class LargeAlternativeTest {
   private void fair(int revision, int bytes) {
     byte[] value = new byte[bytes];
     Arrays.fill(value, (byte) revision);
-    ann.call(_ -> session.write(Integer.toString(revision), tx -> tx.put(mesh, value)));
+    ann.call(_ -> session.write(Integer.toString(revision), tx -> tx.modify(mesh, _ -> value)));
   }
 
   private void fairInDoubt(int revision, int commitsAnswered) {
