@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
@@ -15,6 +16,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.node.net.Addresses;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that are each within their own limits, and together want more than a node has. */
 @Timeout(120)
@@ -168,6 +172,33 @@ class NodeBoundsTest {
     db.write(tx -> tx.create(new byte[1]));
     assertThat(node.isAlive()).isTrue();
     assertThat(scratch.resolve("log")).content().doesNotContain("Too many open files");
+  }
+
+  /** The leaking program has an admin's rights too. */
+  @ParameterizedTest(name = "TLS: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOperatorGetsIntoANodeThatIsFullOfWorkstations(boolean tls) throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(tls));
+    startWithFiles(256);
+    for (int i = 0; i < 112; i++) {
+      connect();
+    }
+    ClientOptions impatient = cluster.clientOptions().withTimeout(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> opened.add(Database.connect(impatient)))
+        .isInstanceOf(UnavailableException.class);
+
+    try (Admin admin = Admin.connect(cluster.clientOptions())) {
+      assertThat(admin.status(cluster.address(1)).leader()).isEqualTo(1);
+      assertThat(admin.sessions().workstations()).hasSizeGreaterThanOrEqualTo(112);
+      assertThat(admin.pins()).as("a call that needs a session").isEmpty();
+    }
+  }
+
+  /** Its kernel still acknowledges, so no timeout of TCP's could do this. */
+  @Test
+  void aClientThatSaysNothingAfterItsHelloIsDisconnected() throws Exception {
+    start();
+    assertThatThrownBy(raw()::read).isInstanceOf(EOFException.class);
   }
 
   private void start() {

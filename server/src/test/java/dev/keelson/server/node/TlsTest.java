@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.net.Addresses;
@@ -38,6 +39,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsTest {
+  /** Her certificate names no database, and she calls from loopback. */
+  private static final Principal ADA =
+      new Principal("ada", Principal.Role.READER, false, 0, false, true);
+
   @TempDir Path folder;
   private TestAuthority authority;
   private Puppet node;
@@ -59,8 +64,7 @@ class TlsTest {
     for (int visit = 0; visit < 3; visit++) { // Later visits may resume the TLS session.
       try (Caller caller = new Caller(node, ada)) {
         caller.greet(new Hello.Client("root")).expectService();
-        assertThat(node.connected.take().principal())
-            .isEqualTo(new Principal("ada", Principal.Role.READER));
+        assertThat(node.connected.take().principal()).isEqualTo(ADA);
         assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
             .isEqualTo(2);
       }
@@ -83,8 +87,7 @@ class TlsTest {
     try (Caller caller =
         new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
       caller.greet(new Hello.Client("root")).expectService();
-      assertThat(node.connected.take().principal())
-          .isEqualTo(new Principal("ada", Principal.Role.READER));
+      assertThat(node.connected.take().principal()).isEqualTo(ADA);
     }
   }
 
@@ -107,6 +110,25 @@ class TlsTest {
       }
     }
     Puppet.await(() -> node.measure("connections_dropped") == strangers.size());
+    assertThat(node.connected).isEmpty();
+  }
+
+  @Test
+  void aCertificateWithoutARoleIsDeniedWithTheReason() throws Exception {
+    try (Caller client = callWith(authority.issue("ada", "Piping"));
+        Caller browser = callWith(authority.issue("ada", "Piping"))) {
+      assertThat(client.greet(new Hello.Client("x")).read(Wire.ANSWER).reply())
+          .isInstanceOfSatisfying(
+              Reply.Refused.class,
+              refusal -> {
+                assertThat(refusal.reason()).isEqualTo(Reply.Reason.DENIED);
+                assertThat(refusal.message()).contains("no role", "OU=writer");
+              });
+      client.expectEnd();
+      assertThat(browser.http("GET /", "db.example"))
+          .startsWith("HTTP/1.1 403")
+          .contains("no role");
+    }
     assertThat(node.connected).isEmpty();
   }
 

@@ -12,18 +12,23 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,20 @@ public final class Tls {
 
   private static final AttributeKey<X509Certificate> OWN_CERTIFICATE =
       AttributeKey.valueOf("keelson.certificate");
+
+  /** By a certificate's OU. A node could do anything as a peer, so as a client it is an admin. */
+  private static final Map<String, Principal.Role> ROLES =
+      Map.of(
+          "reader",
+          Principal.Role.READER,
+          "site",
+          Principal.Role.READER,
+          "writer",
+          Principal.Role.WRITER,
+          "admin",
+          Principal.Role.ADMIN,
+          "node",
+          Principal.Role.ADMIN);
 
   private record Contexts(Credentials credentials, SslContext answering, SslContext dialing) {}
 
@@ -146,20 +165,39 @@ public final class Tls {
     return subject.equals(Credentials.Subject.ofNode(node));
   }
 
-  /** A node could do anything as a peer, so as a client it is an admin. */
-  static Principal principalOf(Credentials.Subject subject, long otherDatabase)
-      throws SSLPeerUnverifiedException {
-    Principal.Role role =
-        switch (subject.role()) {
-          case "reader", "site" -> Principal.Role.READER;
-          case "writer" -> Principal.Role.WRITER;
-          case "admin", "node" -> Principal.Role.ADMIN;
-          default -> throw new SSLPeerUnverifiedException("the certificate has no known role");
-        };
-    if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
-      throw new SSLPeerUnverifiedException("the certificate has no usable name");
+  /** Why the other side's certificate, though trusted, entitles it to nothing. Otherwise null. */
+  static @Nullable String denialOf(Channel channel) throws SSLPeerUnverifiedException {
+    if (!(subjectOf(channel) instanceof Credentials.Subject subject)) {
+      return null;
+    } else if (!ROLES.containsKey(subject.role())) {
+      return "the certificate has no role: its subject needs OU=reader, OU=writer or OU=admin";
+    } else if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
+      return "the certificate has no usable name: its subject needs a CN of 1 to %s characters"
+          .formatted(Limits.NAME_CHARS);
     }
-    return new Principal(subject.name(), role, subject.role().equals("site"), otherDatabase);
+    return null;
+  }
+
+  /** For a certificate that has no {@link #denialOf denial}. */
+  static Principal principalOf(Channel channel, Credentials.Subject subject, long database)
+      throws SSLPeerUnverifiedException {
+    Principal.Role role = Objects.requireNonNull(ROLES.get(subject.role()));
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    long named = Credentials.databaseOf((X509Certificate) session.getPeerCertificates()[0]);
+    return new Principal(
+        subject.name(),
+        role,
+        subject.role().equals("site"),
+        otherDatabaseOf(channel, database),
+        named != 0 && named == database,
+        isWithinMachine(channel.remoteAddress(), channel.localAddress()));
+  }
+
+  /** A machine that calls one of its own addresses does so from that address. */
+  static boolean isWithinMachine(SocketAddress remote, SocketAddress local) {
+    return remote instanceof InetSocketAddress from
+        && local instanceof InetSocketAddress to
+        && (from.getAddress().isLoopbackAddress() || from.getAddress().equals(to.getAddress()));
   }
 
   /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */
