@@ -134,7 +134,7 @@ public final class Table<T> implements Handle {
         T value = tx.getToReplace(member);
         byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
         if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
-          tx.put(member, value);
+          tx.modify(member, unchanged -> unchanged);
         }
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
@@ -148,10 +148,7 @@ public final class Table<T> implements Handle {
   }
 
   void move(ObjectTransaction tx, Ref<T> object, long to, Predicate<byte[]> canBeMember) {
-    try (var held = tx.guard.lock()) {
-      tx.view().read(object.id(), new byte[0]); // The new value is made from the stored one.
-    }
-    tx.replace(
+    tx.derive(
         object,
         stored -> {
           long from = Membership.tableOf(stored);
