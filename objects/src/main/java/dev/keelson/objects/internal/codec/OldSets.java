@@ -107,7 +107,6 @@ final class OldSets {
    * Inner ranges come before those that contain them.
    */
   void check(List<Read> reads, int from, int to) {
-    checkCount(reads);
     if (reads.isEmpty() || from == to) {
       return;
     }
@@ -142,6 +141,19 @@ final class OldSets {
           "lists. A write can keep the orders of only %d in one object"
               .formatted(MOST_IN_AN_OBJECT));
     }
+  }
+
+  /** The same for all that a value passes on. */
+  static void checkCountIn(List<Encoding.Part> parts) {
+    if (parts.isEmpty()) {
+      return;
+    }
+    checkCount(
+        parts.stream()
+            .flatMap(part -> part.gaps().oldSets().stream())
+            .distinct()
+            .limit(MOST_IN_AN_OBJECT + 1)
+            .toList());
   }
 
   private static void checkSlot(
