@@ -26,6 +26,11 @@ class Mesh:
     data: bytes
 
 
+@dataclass(frozen=True)
+class Link:
+    to: Ref[Count]
+
+
 def add(tx, ref, amount):
     return tx.modify(ref, lambda old: Count(old.value + amount)).value
 
@@ -37,6 +42,24 @@ class TransactionTest(unittest.TestCase):
 
     def value(self):
         return self.other.read(lambda view: view.get(self.ref).value)
+
+    def test_a_reference_to_an_object_that_never_existed_is_refused(self):
+        made = []
+
+        def abort(tx):
+            made.append(tx.create(Count(1)))
+            raise InterruptedError
+
+        with self.assertRaises(InterruptedError):
+            self.db.update(abort)
+        for write in (
+            lambda tx: tx.create(Link(made[0])),
+            lambda tx: tx.set_root(Root("never", Ref[Count]), made[0]),
+        ):
+            with self.assertRaisesRegex(keelson.NoSuchObjectError, "has never existed"):
+                self.db.update(write)
+        self.db.update(lambda tx: tx.delete(self.ref))
+        self.db.update(lambda tx: tx.create(Link(self.ref)))
 
     def test_an_id_or_a_name_in_place_of_its_handle_is_refused(self):
         id = self.ref.id

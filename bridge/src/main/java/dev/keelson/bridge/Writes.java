@@ -62,7 +62,7 @@ final class Writes {
           Documents.delete(tx, call.ref("object"), call.fields("asRead"));
         }
       }
-      case "rootPut" -> tx.raw().setRoot(call.text("name"), call.ref("object").id());
+      case "rootPut" -> Documents.setRoot(tx, call.text("name"), call.ref("object"));
       case "rootRemove" -> tx.raw().removeRoot(call.text("name"));
       case "message" -> tx.setMessage(call.text("text"));
       case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));

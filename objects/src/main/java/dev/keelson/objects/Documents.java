@@ -70,6 +70,11 @@ public final class Documents {
     return new Sum(ref(id).id());
   }
 
+  /** Like {@link ObjectTransaction#setRoot}. */
+  public static void setRoot(ObjectTransaction tx, String name, Handle target) {
+    tx.setRoot(name, target);
+  }
+
   /** Like {@link ObjectTransaction#createSet}. */
   public static RefSet<Document> createSet(ObjectTransaction tx) {
     return set(tx.creator().create(NodeCodec.SET.encode(Node.EMPTY, 0)));

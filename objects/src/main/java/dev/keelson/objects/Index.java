@@ -82,7 +82,10 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
                 changes.floorKey(key) + " and " + key + " are the same key");
           }
         });
-    change(tx, changes);
+    try (var held = tx.guard.lock()) {
+      change(tx, changes);
+      changes.values().forEach(tx.references::onEntry);
+    }
   }
 
   /** Removes an entry, and returns the reference that was there. The object itself stays. */

@@ -56,7 +56,12 @@ public final class RefSet<T> implements Handle {
 
   /** Adds a member, unless it is one. */
   public void add(ObjectTransaction tx, Ref<T> member) {
-    tx.changeStructures(this, all -> all.setBlindly(index(), member.id(), member.id()));
+    tx.changeStructures(
+        this,
+        all -> {
+          all.setBlindly(index(), member.id(), member.id());
+          tx.references.onEntry(member.id());
+        });
   }
 
   /** Removes a member, if it is one. The object itself stays. */

@@ -215,16 +215,12 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the session knows that the id is lost, and transactions check no references",
-      withExceptions = AssertionError.class)
   void aLostIdIsNotStoredByATransactionAfterTheSave() {
     Ref<Hanger> held = hangAndRedo();
     session.save();
 
-    if (catchThrowable(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held))))) == null) {
-      assertThat(bob.<Boolean>read(view -> view.find(held).isPresent())).isTrue();
-    }
+    assertThatThrownBy(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held)))))
+        .isInstanceOf(NoSuchObjectException.class);
   }
 
   private void assertRedoIsRefused() {

@@ -172,6 +172,7 @@ final class Saver {
     log.edits().forEach(edit -> checkWrites(edit, log, tx));
     SaveAttempt.Replaced replaced = log.objects.replacedIn(tx);
     log.objects.writeIn(tx);
+    SavedReferences.check(log, tx);
     log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {

@@ -77,6 +77,7 @@ public sealed class Tx extends Attempt
   private final Transactions shared;
   private final TxLock lock = new TxLock(viewLock);
   private final PartialReads partialReads = new PartialReads(this, lock, writes);
+  private final CommittedValues committed = new Committed();
   private final WriteProtection protection;
   private final TableHook tableHook;
 
@@ -106,7 +107,6 @@ public sealed class Tx extends Attempt
     this.refreshed = start != Start.STALE;
     this.refreshedNanos = beganNanos;
     readSet = new ReadSet(reads, explainsConflicts ? cache.takeSeenVersions() : null);
-    CommittedValues committed = new Committed();
     protection = new WriteProtection(shared.guard, this, writes, committed);
     tableHook = new TableHook(this, lock, writes, committed);
   }
@@ -542,6 +542,23 @@ public sealed class Tx extends Attempt
               return Optional.ofNullable(at.exists() ? at.copyOfValue() : null);
             })
         .orElse(null);
+  }
+
+  /** Like {@link #replacedValue} for any object, and without reading it. */
+  byte @Nullable [] inspectValue(long id) {
+    return deferred.find(id) instanceof Write write ? write.value() : committed.inspect(id);
+  }
+
+  /** Whether a write that it sees, and that has no commit number yet, is of this object. */
+  boolean hasUncommittedWrite(long id) {
+    return writes.ids().contains(id) || deferred.find(id) != null;
+  }
+
+  /** The objects whose values its body may have been given. */
+  PageMasks objectsSeen() {
+    PageMasks seen = new PageMasks();
+    seen.addAll(allReads());
+    return seen;
   }
 
   /** The additions to sums and sets that have not been made yet. They are then the caller's. */

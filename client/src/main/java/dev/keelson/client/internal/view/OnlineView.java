@@ -373,6 +373,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     prefetch(wanted, all -> all);
   }
 
+  /** The same, but fetches no large value. */
+  public final void prefetchVersions(PageMasks wanted) {
+    prefetch(wanted, all -> 0);
+  }
+
   private void follow(long[] ids, long limitBytes) {
     checkOpen();
     if (isOffline()) {
