@@ -85,6 +85,21 @@ class MemorySessionRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void aReferenceToWhatWasDeletedBeforeTheBackupCanStillBeKeptAndCopied() {
+    record Run(int revision, Ref<Pipe> pipe) {}
+    Ref<Run> run = db.update(tx -> tx.create(new Run(1, spare)));
+    db.write(tx -> tx.delete(spare));
+    Path backup = backup(original);
+    Ref<Run> copy = session.update("copy", tx -> tx.create(tx.get(run)));
+    replace(original, backup);
+
+    session.save();
+    assertThat(db.<Long>read(view -> view.version(spare))).as("the backup lacks it").isZero();
+    db.write(tx -> tx.put(run, new Run(2, spare)));
+    assertThat(db.<Run>update(tx -> tx.get(tx.create(tx.get(copy)))).pipe).isEqualTo(spare);
+  }
+
+  @Test
   void aClashThatWasListedBeforeTheRestoreAcceptsNothingAfterIt() {
     Path backup = backup(original);
     session.write("widen", tx -> tx.modify(spare, pipe -> new Pipe(pipe.bore + 5)));

@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,8 +40,12 @@ class IndexTest {
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
   final Index<Long, Part> index = alice.update(tx -> tx.createIndex(Long.class, Part.class));
 
+  private static final List<Ref<Part>> PARTS =
+      Keelson.of(DATABASE.connect())
+          .update(tx -> Stream.generate(() -> tx.create(new Part(""))).limit(20_000).toList());
+
   private static Ref<Part> ref(long number) {
-    return Ref.of(Part.class, 1_000_000 + number);
+    return PARTS.get((int) number);
   }
 
   @Test

@@ -22,19 +22,20 @@ record Ship(ClientOptions options, long[] ids, int partBytes) {
     int partBytes = sample.stream().mapToInt(p -> codec.encode(p).length).sum() / sample.size();
     long[] ids = new long[(int) (options.cacheBytes() * FILL / partBytes)];
     try (Keelson db = Keelson.connect(options.withCacheBytes(64 << 20))) {
-      IntStream.range(0, LOADERS).parallel().forEach(loader -> load(db, ids, loader));
+      IntStream.range(0, LOADERS).parallel().forEach(loader -> load(db, codec, ids, loader));
     }
     return new Ship(options, ids, partBytes);
   }
 
-  private static void load(Keelson db, long[] ids, int loader) {
+  private static void load(Keelson db, Codec<Part> codec, long[] ids, int loader) {
     for (int from = loader * BATCH; from < ids.length; from += LOADERS * BATCH) {
       int first = from;
       db.write(
           tx -> {
             SplittableRandom random = new SplittableRandom(first);
             for (int i = first; i < Math.min(ids.length, first + BATCH); i++) {
-              ids[i] = tx.create(Specimen.PART.maker().apply(random)).id();
+              // As bytes, since its neighbours are made up.
+              ids[i] = tx.raw().create(codec.encode(Specimen.PART.maker().apply(random)));
             }
           });
     }

@@ -17,7 +17,6 @@ final class Catalogue {
   private final double largeShare;
   private final boolean bulky;
   private int bulkLoadsLeft;
-  private int unusedIds;
   private final LongArrayList ids = new LongArrayList();
   private final Long2IntOpenHashMap lengths = new Long2IntOpenHashMap();
 
@@ -74,11 +73,6 @@ final class Catalogue {
   long[] takeBulk() {
     int count = bulkLoadsLeft-- > 0 ? (int) world.spread(30, bulky ? 200 : 3000) : 0;
     return world.random().ints(count, 0, ids.size()).mapToLong(ids::getLong).toArray();
-  }
-
-  /** An id that no object has, and that has not been given before. */
-  long unusedId() {
-    return Ids.firstOf(1) - ++unusedIds;
   }
 
   boolean mayDelete(long id) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * each key is an object with a negative id, so a range that is read covers the absent keys too.
  */
 final class IndexWork implements Work {
-  /** What the entries are said to refer to. None is ever followed. */
+  /** What the entries refer to. None is ever followed. */
   public record Part(int number) {}
 
   private static final Root<Index<Integer, Part>> ROOT =
@@ -36,12 +36,10 @@ final class IndexWork implements Work {
   private static final long FIRST_KEY_ID = -100;
 
   private final World world;
-  private final Catalogue catalogue;
   private final Keelson keelson;
 
   IndexWork(Workload workload, Seat seat) {
     this.world = workload.world();
-    this.catalogue = workload.catalogue();
     this.keelson = Keelson.of(seat.database());
   }
 
@@ -155,7 +153,7 @@ final class IndexWork implements Work {
 
   /** Each key gets a value that none has had, so that the index is sure to be written. */
   private void put(Run run, ObjectTransaction tx, Index<Integer, Part> index, int from, int count) {
-    Ref<Part> part = Ref.of(Part.class, catalogue.unusedId());
+    Ref<Part> part = tx.keyed("part").create(new Part(from));
     Map<Integer, Ref<Part>> added = new TreeMap<>();
     if (count == 1) {
       run.read(idOf(from), encode(index.put(tx, from, part).orElse(null)));

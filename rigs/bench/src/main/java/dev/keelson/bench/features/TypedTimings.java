@@ -79,7 +79,7 @@ final class TypedTimings {
       db.write(
           tx -> {
             for (int i = first; i < Math.min(ids.length, first + BATCH); i++) {
-              ids[i] = store.put(tx, 0, i, i == 0 ? 1 : ids[i - 1]);
+              ids[i] = store.put(tx, 0, i, i == 0 ? tx.raw().create(new byte[0]) : ids[i - 1]);
             }
           });
     }
