@@ -188,7 +188,8 @@ class ReferenceTargetsTest {
       Ref<Part> aborted;
       try (Keelson db = Keelson.connect(laptop)) {
         aborted = aborted(db);
-        db.write(tx -> tx.create(new Part("A client starts offline only if it has cached something")));
+        db.write(
+            tx -> tx.create(new Part("A client starts offline only if it has cached something")));
         db.edit(folder.resolve("work")).close();
       }
       yard.stopNode(1);

@@ -1,6 +1,5 @@
 package dev.keelson.simulation;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.simulation.world.World;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

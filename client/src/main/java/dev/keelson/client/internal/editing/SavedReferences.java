@@ -1,14 +1,12 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.txn.AddedReferences;
 import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.protocol.ObjectSet;
 
 /**
  * Checks at the save that the edits' references have targets. Nothing has checked those of offline
@@ -31,7 +29,8 @@ final class SavedReferences {
                 keys.values().stream()
                     .filter(key -> key.id() != Entry.NONE && !log.objects.isDeleted(index.root()))
                     .forEach(key -> references.onEntry(key.id())));
-    references.findMissing(tx)
+    references
+        .findMissing(tx)
         .ifPresent(
             id -> {
               throw refusal(log, id);

@@ -4,7 +4,9 @@ import dev.keelson.client.internal.table.Membership;
 import java.util.Arrays;
 import java.util.Set;
 
-/** Lists all the references in a stored object without building its tree. Every write needs that. */
+/**
+ * Lists all the references in a stored object without building its tree. Every write needs that.
+ */
 public final class ReferenceScan {
   private static final long[] NONE = {};
 
