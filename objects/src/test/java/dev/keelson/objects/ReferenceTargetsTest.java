@@ -36,6 +36,7 @@ class ReferenceTargetsTest {
   enum Use {
     CREATE,
     PUT,
+    MODIFY,
     FORCE_PUT,
     OVERWRITE,
     MEMBER,
@@ -244,6 +245,7 @@ class ReferenceTargetsTest {
     switch (use) {
       case CREATE -> tx.create(shelfOf(part));
       case PUT -> tx.put(shelf, shelfOf(part));
+      case MODIFY -> tx.modify(shelf, _ -> shelfOf(part));
       case FORCE_PUT -> tx.forcePut(shelf, shelfOf(part));
       case OVERWRITE -> tx.overwrite(shelf, shelfOf(part));
       case MEMBER -> table.create(tx, shelfOf(part));
