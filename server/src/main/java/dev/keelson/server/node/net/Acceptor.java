@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
@@ -7,6 +8,8 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Offer;
+import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.node.loop.Background;
@@ -32,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +64,9 @@ final class Acceptor implements AutoCloseable {
 
     /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
+
+    /** Whether that node's messages are being read and answered. On an acceptor thread. */
+    boolean isResponsiveTo(int node);
   }
 
   /** Takes a connection that this node has made, with the other's hello and the agreed codec. */
@@ -175,6 +182,26 @@ final class Acceptor implements AutoCloseable {
     return answer;
   }
 
+  /** Asks whether another node is there, in a way that disturbs none of its connections. */
+  Future<LinkWatch.Probe> probe(int node, String address, int failures) {
+    CompletableFuture<LinkWatch.Probe> found = new CompletableFuture<>();
+    Calling greeting =
+        new Calling(ownNamesake()) {
+          @Override
+          @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
+            checkCertified(channel, node);
+            found.complete(LinkWatch.Probe.ANSWERED);
+            return null;
+          }
+        };
+    Consumer<String> onClosed =
+        _ ->
+            found.complete(
+                greeting.hasConnected ? LinkWatch.Probe.UNANSWERED : LinkWatch.Probe.UNREACHABLE);
+    lookUpAndConnect(address, failures, greeting, onClosed);
+    return found;
+  }
+
   void useVersion(FormatVersion cluster) {
     clusterVersion = cluster;
   }
@@ -288,6 +315,15 @@ final class Acceptor implements AutoCloseable {
   private final class Answering extends Greeting {
     private static final Pattern HTTP = Pattern.compile("[A-Z]{3,7} .*", Pattern.DOTALL);
 
+    private static final String FORBIDDEN =
+        """
+        HTTP/1.1 403 Forbidden\r
+        Content-Type: text/plain; charset=utf-8\r
+        X-Content-Type-Options: nosniff\r
+        Connection: close\r
+        \r
+        """;
+
     private final Inside inside;
     private final Offer offer = Offer.ofNodeAt(clusterVersion);
 
@@ -301,6 +337,11 @@ final class Acceptor implements AutoCloseable {
       String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         checkDatabase(context.channel());
+        if (Tls.denialOf(context.channel()) instanceof String why) {
+          send(context.channel(), (FORBIDDEN + why + "\n").getBytes(StandardCharsets.UTF_8));
+          connectionFaults.close(context.channel(), why);
+          return false;
+        }
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
         Tls.onExpiry(context.channel(), why -> connectionFaults.close(context.channel(), why));
         context.pipeline().remove(this);
@@ -320,7 +361,10 @@ final class Acceptor implements AutoCloseable {
       return switch (hello) {
         case Hello.Namesake other -> {
           checkCertified(channel, other.node());
-          send(channel, ownNamesake());
+          // A stalled node leaves a probe unanswered, or its silent links would be taken for dead.
+          if (other.node() == settings.node() || inside.isResponsiveTo(other.node())) {
+            send(channel, ownNamesake());
+          }
           if (other.node() == settings.node()
               && other.database() == database
               && other.run() != run) {
@@ -329,9 +373,17 @@ final class Acceptor implements AutoCloseable {
           yield null;
         }
         case Hello.Client client -> {
-          Principal principal = principalOf(channel, client.name());
           FormatVersion version = offer.clientVersionWith(theirs);
-          limit.onGreeted(channel);
+          if (Tls.denialOf(channel) instanceof String why) {
+            Output frame = new Output();
+            Reply denial = new Reply.Refused(Reply.Reason.DENIED, why);
+            Wire.ANSWER.at(version).writeFrame(new Answer(0, null, denial), frame);
+            send(channel, frame.toArray());
+            connectionFaults.note(channel, why);
+            yield null;
+          }
+          Principal principal = principalOf(channel, client.name());
+          limit.onGreeted(channel, ConnectionLimit.Use.VISITOR);
           yield inside.addClient(
               channel,
               new ClientTerms(
@@ -349,7 +401,7 @@ final class Acceptor implements AutoCloseable {
             throw new MalformedException("the caller's address is not host:port");
           }
           Codec<PeerMessage> codec = PeerMessage.CODEC.at(offer.peerVersionWith(theirs));
-          limit.onGreeted(channel);
+          limit.onGreeted(channel, ConnectionLimit.Use.NODE);
           yield inside.addPeer(channel, peer, codec, () -> send(channel, ownHello(peer.bulk())));
         }
       };
@@ -359,6 +411,7 @@ final class Acceptor implements AutoCloseable {
   /** The greeting of a connection that this node has made. */
   private abstract class Calling extends Greeting {
     private final Hello own;
+    volatile boolean hasConnected;
 
     Calling(Hello own) {
       super(connectionFaults, DIALER_PATIENCE);
@@ -367,6 +420,7 @@ final class Acceptor implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      hasConnected = true;
       send(context.channel(), Wire.preamble());
       send(context.channel(), own);
     }
