@@ -17,6 +17,7 @@ import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
+import dev.keelson.client.internal.table.TableDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -272,13 +273,22 @@ public final class Keelson implements AutoCloseable {
    * queries can use the index. If it is cut short, call it again.
    *
    * @throws dev.keelson.client.ConstraintException if the members break it. It is then not added
-   * @throws IllegalArgumentException if the record's constructor changes a member's stored key. Put
-   *     that member again first
+   * @throws IllegalArgumentException if the record's constructor changes a member's stored key.
+   *     Call {@code modify} on that member first
    * @throws dev.keelson.client.DatabaseReplacedException if the database is restored meanwhile. So
    *     do {@link #dropIndex}, {@link #copy} and {@link #discardCopy}
    */
   public <T> void addIndex(Table<T> table, TableIndex<T> index) {
     IndexBuilder.add(database, table.id(), index.spec, table.members()::asRead);
+  }
+
+  /**
+   * Declares a table for the records of {@code T} too. A table takes members only from a program
+   * whose type has one of the records that it was created or declared for. One from release 0.6.0
+   * or earlier takes any until this is first called, and one of format 1 always does.
+   */
+  public <T> void addMemberTypes(Table<T> table) {
+    TableDefinition.addRecords(database, table.id(), table.members().recordNames());
   }
 
   /** Drops an index, and tells whether the table had it. If it is cut short, call it again. */
