@@ -29,7 +29,9 @@ _CHECKED_A_CALL = 32
 class View:
     """One consistent snapshot. It ends with its body. What it gave may be kept."""
 
-    def __init__(self, run: Run, copies: Copies) -> None:
+    def __init__(self, run: Run, copies: Copies, *, is_past: bool = False) -> None:
+        self._misleading: dict[int, set[str]] | None = {} if is_past else None
+        """Nobody can mend a member of the past. It is given, and these fields are then refused."""
         self._copies = copies
         self._made: Held = {}
         self._call = run.call
@@ -83,11 +85,21 @@ class View:
     def _changed_keys(self, member: Ref[Any], altered: Json) -> list[str]:
         return list(self._call("tableChangedKeys", object=member.id, **altered)["fields"])
 
-    def _check_keys(self, member: Ref[Any], altered: Json) -> None:
-        if paths := self._changed_keys(member, altered):
+    def _check_keys(self, member: Ref[Any], table: int, altered: Json) -> None:
+        paths = self._changed_keys(member, altered)
+        if self._misleading is not None:
+            self._misleading.setdefault(table, set()).update(paths)
+        elif paths:
             raise WrongTypeError(
                 f"Cannot read object {member.id}: its class changes its key in {', '.join(paths)},"
                 f" so a query by the key that you would see misses it. Store that key with {MEND}"
+            )
+
+    def _check_queryable(self, table: int, fields: list[str]) -> None:
+        if fields and self._misleading and self._misleading.get(table, set()).issuperset(fields):
+            raise WrongTypeError(
+                f"A class changes a member's key in {', '.join(fields)}, so a query of the past"
+                " would miss it. Filter the members that table.all gives instead"
             )
 
     def _first_misfit(
@@ -167,16 +179,38 @@ class Transaction(View):
                 raise
         return [self._created(target, id, it) for id, (_, it) in zip(ids, written, strict=True)]
 
-    def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
+    def put(self, ref: Ref[T], value: T, to: T | None = None, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.
 
         Raises `WrongTypeError` if the class does not read the stored object whole. With `force`,
         whatever the value does not hold is discarded instead.
+
+        `put(ref, value, to)` is for a value that was read earlier. It writes only the fields in
+        which `to` differs from it, and raises `StaleValueError` if one of those has changed since.
         """
+        if to is not None:
+            if force:
+                raise ValueError("A put takes `to` or `force`, and not both")
+            self._put_fields(ref, value, to)
+            return
         name, fields = objects_of(checked(ref, Ref).target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
         self._made[ref.id] = {ref.target: left_unstored(fields)}
+
+    def _put_fields(self, ref: Ref[T], value: T, to: T) -> None:
+        objects = objects_of(checked(ref, Ref).target)
+        (kind, before), (name, after) = objects.write_object(value), objects.write_object(to)
+        if kind != name:
+            raise WrongTypeError(f"Cannot change object {ref.id}: a {kind} cannot become a {name}")
+        stored = self._copy_of(ref).stored
+        as_read = self._as_read(ref, after, before)
+        self._call("put", object=ref.id, type=name, value=after, asRead=as_read, **{"from": before})
+        try:
+            self._as_read(ref, None)  # The class may refuse this combination of fields.
+        except Exception:
+            self._call("put", object=ref.id, type=name, value=stored["value"], force=True)
+            raise
 
     def modify(self, ref: Ref[T], change: Callable[[T], T], *, force: bool = False) -> T:
         """Replaces an object's value by a function of it, and returns the new value. See `put`."""
@@ -265,10 +299,13 @@ class Transaction(View):
             return False
         return True
 
-    def _as_read(self, ref: Ref[Any], successor: dict[str, Json] | None) -> Json:
+    def _as_read(
+        self, ref: Ref[Any], successor: dict[str, Json] | None, start: dict[str, Json] | None = None
+    ) -> Json:
         """The stored object as its class gives it back. The bridge compares the two.
 
         It also fits the fields that are to replace the object, if there are any, to what is stored.
+        If it is given those that they were made from, it fits these too.
         """
         copy = self._copy_of(ref)
         stored = copy.stored
@@ -276,7 +313,9 @@ class Transaction(View):
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
             original = Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {}))
-            if successor is not None:
+            if successor is not None and start is not None:
+                original.fit_change(start, successor)
+            elif successor is not None:
                 original.fit(successor)
             if altered := copy.altered(ref):
                 paths = self._changed_keys(ref, altered)

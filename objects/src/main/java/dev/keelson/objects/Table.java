@@ -134,7 +134,7 @@ public final class Table<T> implements Handle {
         T value = tx.getToReplace(member);
         byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
         if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
-          tx.put(member, value);
+          tx.modify(member, unchanged -> unchanged);
         }
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
@@ -148,10 +148,7 @@ public final class Table<T> implements Handle {
   }
 
   void move(ObjectTransaction tx, Ref<T> object, long to, Predicate<byte[]> canBeMember) {
-    try (var held = tx.guard.lock()) {
-      tx.view().read(object.id(), new byte[0]); // The new value is made from the stored one.
-    }
-    tx.replace(
+    tx.derive(
         object,
         stored -> {
           long from = Membership.tableOf(stored);
@@ -202,6 +199,7 @@ public final class Table<T> implements Handle {
 
   /** The members with this key. */
   public <K> Stream<Ref<T>> where(ObjectView view, KeyIndex<T, K> index, K key) {
+    view.checkQueryable(id, index.spec);
     return stream(view, tables -> tables.startingWith(id, index.spec, index.encode(key)));
   }
 
@@ -227,6 +225,7 @@ public final class Table<T> implements Handle {
   /** The members whose boxes overlap or touch this one, in no particular order. */
   public <B extends Record> Stream<Ref<T>> intersecting(
       ObjectView view, BoxIndex<T, B> index, B box) {
+    view.checkQueryable(id, index.spec);
     return stream(view, tables -> tables.meeting(id, index.spec, index.encode(box)));
   }
 
@@ -239,6 +238,7 @@ public final class Table<T> implements Handle {
 
   private <K> Stream<Ref<T>> scan(
       ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to, boolean ascending) {
+    view.checkQueryable(id, index.spec);
     List<Object> low = from == null ? null : index.encode(from);
     List<Object> high = to == null ? null : index.encode(to);
     return stream(view, tables -> tables.range(id, index.spec, low, high, ascending));
@@ -247,6 +247,7 @@ public final class Table<T> implements Handle {
   Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {
     try (var held = view.guard.lock()) {
       view.beforeQuery();
+      view.forgetDefinition();
       return EntryStream.of(
           view,
           this,

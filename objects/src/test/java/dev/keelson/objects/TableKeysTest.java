@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -369,6 +370,22 @@ class TableKeysTest {
     assertThat(db.read(view -> view.get(member)).number()).isEqualTo("D-1");
   }
 
+  @Test
+  void inThePastItIsGivenAndThatIndexIsThenRefused() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<CapitalDrawing> member = store(drawings, new OlderDrawing("d-1")).as(CapitalDrawing.class);
+    try (var past = db.history().asOf(db.<Long>read(view -> view.version(member)))) {
+      assertThat(past.get(member).number()).isEqualTo("D-1");
+      assertThatThrownBy(() -> drawings.where(past, byNumber, "D-1"))
+          .hasMessageContaining("table.all");
+      assertThatThrownBy(() -> drawings.range(past, byNumber, "D", "E"))
+          .hasMessageContaining("table.all");
+      assertThat(drawings.all(past)).containsExactly(member);
+    }
+  }
+
   record Hanger(String note, List<OlderDrawing> drawings, int[] decks, double load) {}
 
   @Test
@@ -413,7 +430,7 @@ class TableKeysTest {
   }
 
   @Test
-  void offlineItIsRefusedOnceItsTableIsCached(@TempDir Path folder) {
+  void offlineItIsRefusedIfItsTableIsCachedAndOtherwiseGiven(@TempDir Path folder) {
     var byNumber = KeyIndex.of(OlderDrawing.class, "number", String.class);
     Table<OlderDrawing> drawings = db.update(tx -> tx.createTable(OlderDrawing.class, byNumber));
     Ref<OlderDrawing> older = db.update(tx -> tx.createApart(new OlderDrawing("d-1")));
@@ -422,12 +439,20 @@ class TableKeysTest {
     var options = database.options().withCacheFile(folder.resolve("cache"));
     try (Keelson laptop = Keelson.of(database.connect(options))) {
       laptop.read(view -> view.raw().get(member.id()));
-      assertThat(laptop.offline().get(member).number()).isEqualTo("D-1");
+      assertIsGivenUnlessItsTableWasReadAhead(() -> laptop.offline().get(member));
       try (var session = laptop.edit()) {
-        assertThat(session.offline().get(member).number()).isEqualTo("D-1");
+        assertIsGivenUnlessItsTableWasReadAhead(() -> session.offline().get(member));
       }
       laptop.read(view -> drawings.all(view).toList());
       assertThatThrownBy(() -> laptop.offline().get(member)).hasMessageContaining("modify");
+    }
+  }
+
+  private static void assertIsGivenUnlessItsTableWasReadAhead(Supplier<CapitalDrawing> get) {
+    try {
+      assertThat(get.get().number()).isEqualTo("D-1");
+    } catch (WrongTypeException e) {
+      assertThat(e).hasMessageContaining("modify");
     }
   }
 

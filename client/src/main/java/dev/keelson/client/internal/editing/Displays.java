@@ -8,9 +8,11 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.ShownVersions;
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
@@ -18,8 +20,11 @@ import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.view.OfflineView;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +53,7 @@ final class Displays {
   private record RunNotes(ShownVersions versions, ShownEntries entries) implements Display.Notes {
     @Override
     public void onObject(long id, long version) {
-      versions.put(id, version, version);
+      versions.put(id, version, Long.MAX_VALUE); // It is dated by the run's last snapshot.
     }
 
     @Override
@@ -177,6 +182,25 @@ final class Displays {
       platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
     }
     outcomes.ask(save);
+  }
+
+  /** Notes the objects that the last edit read or wrote. The caller holds the session's lock. */
+  void countAsShown(RecordedEdit edit) {
+    Map<Long, Long> versions = new HashMap<>();
+    long[] read = edit.objects.versions();
+    for (int i = 0; i < read.length; i += 2) {
+      versions.merge(read[i], read[i + 1], Math::min);
+    }
+    for (long id :
+        LongStream.concat(
+                LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray()))
+            .toArray()) {
+      if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
+        versions.put(id, unsaved.shows());
+      }
+    }
+    versions.forEach(
+        (id, version) -> state.shownVersions.put(id, version, edit.objects.snapshot()));
   }
 
   View offline() {
