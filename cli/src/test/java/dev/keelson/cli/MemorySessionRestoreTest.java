@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -383,20 +382,53 @@ class MemorySessionRestoreTest extends RestoreFixture {
     assertThat(bore(main)).isEqualTo(9);
   }
 
+  /** Only an admin can open the shard that the old id names. */
   @Test
-  @ExpectedToFail(
-      value = "Only an admin can open the shard that the id names",
-      withExceptions = AssertionError.class)
-  void aNewObjectKeepsItsIdOnAShardThatWasOpenedAfterTheBackup() {
+  void anObjectOnAShardThatTheBackupLacksIsSavedUnderANewIdAndItsOldOneIsRefused() {
     Path backup = backup(original);
-    Ref<Pipe> late = createOnANewShard(1).getFirst();
-    Ref<Pipe> routed = Ref.of(Pipe.class, late.id() + 1);
-    byte[] value = db.raw().read(view -> Objects.requireNonNull(view.get(main.id())));
-    session.raw().write("route", tx -> ((Tx) tx).createAt(routed.id(), value));
+    session.write("widen", tx -> tx.modify(main, pipe -> new Pipe(pipe.bore + 5)));
+    Ref<Pipe> held = copyOnANewShard();
     replace(original, backup);
+    setBore(main, 10);
+    setBore(spare, 20);
 
+    assertThat(session.clashes()).hasSize(2);
+    Ref<Pipe> moved = Ref.of(Pipe.class, session.edits().getLast().written()[0]);
+    assertThat(session.redo()).hasToString("[widen, route]");
+    assertThatThrownBy(() -> session.read(view -> view.get(held)))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.write("link", tx -> tx.create(new Link(held))))
+        .isInstanceOf(NoSuchObjectException.class);
     session.save();
-    assertThat(db.<Optional<Pipe>>read(view -> view.find(routed))).isPresent();
+    assertThat(List.of(bore(main), bore(moved))).containsExactly(15, 20);
+    assertThatThrownBy(() -> db.write(tx -> tx.create(new Link(held))))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aLaterEditThatMayHoldAMovedIdIsNotRedone() {
+    Path backup = backup(original);
+    Ref<Pipe> held = copyOnANewShard();
+    session.write(
+        "widen if it is there",
+        tx -> tx.modify(main, pipe -> new Pipe(pipe.bore + (tx.find(held).isPresent() ? 5 : 0))));
+    replace(original, backup);
+    setBore(main, 10);
+
+    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("no body");
+    assertThat(session.edits()).hasSize(2);
+  }
+
+  private Ref<Pipe> copyOnANewShard() {
+    int shard = Ids.shard(createOnANewShard(1).getFirst().id());
+    for (int pages = 0; pages < 10_000; pages++) {
+      Ref<Pipe> copy = session.update("route", tx -> tx.keyed("copy").createApart(tx.get(spare)));
+      if (Ids.shard(copy.id()) == shard) {
+        return copy;
+      }
+      session.discard(session.edits().getLast());
+    }
+    throw new AssertionError("The client is given no page of the new shard");
   }
 
   @ParameterizedTest

@@ -90,9 +90,9 @@ public record ClientOptions(
 
   /**
    * Keeps the cache in a file between runs. One client at a time can use it, and only its owner can
-   * read it, unless the file system sets modes itself. {@code NAME.lock} and, during compaction,
-   * {@code NAME.new} are created beside it. A run with a smaller cache does not shrink the file:
-   * delete it to free the space.
+   * read it, unless the file system sets modes itself. {@code NAME.lock}, {@code NAME.ids} and,
+   * during compaction, {@code NAME.new} are created beside it. A run with a smaller cache does not
+   * shrink the file: delete it to free the space.
    *
    * <p>The file is saved every 2 s, or up to every 30 s if it has over 40,000 pages or values are
    * still arriving. If it holds up to 32 MiB, {@code connect} waits up to 3 s for it to be

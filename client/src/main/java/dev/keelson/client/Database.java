@@ -123,8 +123,8 @@ public interface Database extends AutoCloseable {
    *   <li>If the file was copied and one copy has been saved, the edits that the two share clash in
    *       the other, with {@link EditingSession.Clash#isSavedCopy}. {@code read} and {@code save}
    *       throw {@link ConflictException} until those edits are discarded, which needs the cluster.
-   *       The others can then be saved, also if they rest on those. If both copies created objects
-   *       offline, see {@link EditingSession.Clash#TAKEN_ID}.
+   *       The others can then be saved, also if they rest on those. The ids for objects that are
+   *       created offline are the client's, so copies do not share them.
    *   <li>A file that is empty or truncated counts as damaged. Only a last write that never
    *       returned is left out.
    *   <li>If the file is deleted while it is open, the next change or {@code close} writes it

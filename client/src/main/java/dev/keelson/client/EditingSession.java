@@ -66,15 +66,17 @@ public interface EditingSession extends AutoCloseable {
 
     /**
      * The type of a clash over a new object's id, which a copy of the session's file has also given
-     * out offline, and saved. {@link #keepMine} gives all such objects other ids, and changes the
-     * references in the edits, which can then not be redone. An edit whose plain bytes may hold one
-     * then clashes as {@link #UNVERIFIED}. It refuses if the last edit that mentions the id, or a
-     * display before it, may have seen the copy's save or a later commit, or if the history is too
-     * short to tell. Later displays count too if the file has been rewritten and reopened since.
+     * out offline, and saved. That takes a cloned disk, or a file of release 0.6.0 or earlier.
      *
-     * <p>After that, or a discard, the old id names the copy's object, so look yours up again.
-     * Until the session is reopened, an edit, a merge or the body of a save that uses the id
-     * without having read it from an object or a saved entry throws {@link NoSuchObjectException}.
+     * <p>The id then names two objects. So until the session is reopened, it throws {@link
+     * KeelsonException} from each call that would run the program's code: reads, edits, redos,
+     * merges and a save with a body.
+     *
+     * <p>Opening the file online, or {@link #keepMine}, gives all such objects other ids, and
+     * changes the references in the edits. Look the objects up again. An edit whose plain bytes may
+     * hold such an id then clashes as {@link #UNVERIFIED}. The clash stays if the last edit that
+     * mentions the id, or a display before it, may have seen the copy's save, or if the history is
+     * too short to tell. Discard that edit.
      */
     public static final String TAKEN_ID = "Taken id";
 
@@ -169,8 +171,9 @@ public interface EditingSession extends AutoCloseable {
    * <p>The first edit of an outage waits about 3 s for a node. Offline, an edit throws {@link
    * UnavailableException} if it needs something that is not cached, including the leaf for a new
    * key or member, or a sum that it adds to. It does the same without an id for a new object. A
-   * session file that was opened online has at least 16,000 ids, of which each start uses up to 64.
-   * A session in memory has only those that its client happens to hold.
+   * client that has opened a session's file online has at least 16,000 ids for all its files. It
+   * keeps them beside its cache file, and each opening of a file uses up to 64. A copy has none. A
+   * session in memory has only those that its client happens to hold.
    *
    * <p>Towards a transaction's limits, each index leaf that the edits change counts twice, because
    * it may split. Each entry that an edit reads takes about 60 bytes of the {@linkplain

@@ -2,144 +2,247 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.KeelsonException;
-import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What is left of a session's file once a copy of it has been saved. */
+/** Copies of a session's file share no ids, and lose nothing once one of them has been saved. */
 class SessionCopiesTest {
   record Part(String name) {}
 
   record Deck(String name, List<Ref<Part>> parts) {}
 
+  /** The calls that run the program's code. */
+  enum Call {
+    READ,
+    EDIT,
+    REDO,
+    SAVE_WITH_BODY
+  }
+
   @TempDir Path folder;
   @AutoClose final TestDatabase yard = TestDatabase.start();
   final List<Ref<Part>> valves = new ArrayList<>();
+  final Keelson ann = Keelson.of(yard.connect());
   final Keelson bob = Keelson.of(yard.connect());
   final Ref<Deck> deck = bob.update(tx -> tx.create(new Deck("upper", List.of())));
 
   @Test
-  void keepingATakenIdLeavesCommittedReferencesAlone() throws IOException {
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+  void copiesGiveOutDifferentIdsSoEditsMayMeanBothObjects() throws IOException {
+    editTwoCopiesOffline(false, SessionCopiesTest::valve);
+    ann.edit(folder.resolve("file")).save();
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
-    late.write("rename", this::rename);
-    ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), new Part("large pump")));
+    Ref<Part> valve = valves.getFirst();
 
-    if (catchThrowable(() -> late.keepMine(late.clashes().getFirst())) == null) {
-      late.save();
+    assertThat(late.<Part>read(view -> view.get(valve))).isEqualTo(new Part("valve"));
+    Ref<Part> pump = late.read(view -> view.get(deck).parts.getFirst());
+    Ref<Deck> lower =
+        late.update("lower", tx -> tx.create(new Deck("lower", List.of(pump, valve))));
+    late.save();
+    assertThat(partsOf(lower)).containsExactly(new Part("pump"), new Part("valve"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"copied", "missing", "damaged"})
+  void withoutItsOwnSpareIdsAClientChangesButCreatesNothingOffline(String ids) throws IOException {
+    prepareLaptop();
+    Path other = Files.createDirectory(folder.resolve("other"));
+    Files.copy(folder.resolve("cache"), other.resolve("cache"));
+    if (ids.equals("copied")) {
+      Files.copy(spareIds(), other.resolve("cache.ids"), StandardCopyOption.COPY_ATTRIBUTES);
+    } else if (ids.equals("damaged")) {
+      byte[] content = Files.readAllBytes(spareIds());
+      content[content.length / 2 + 11] ^= 1;
+      Files.write(Files.move(spareIds(), other.resolve("cache.ids")), content);
     }
-    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
-        .containsExactly(new Part("large pump"));
+    ClientOptions second = yard.options().withCacheFile(other.resolve("cache"));
+
+    offline(
+        second,
+        "file",
+        session -> {
+          session.write("rename", this::rename);
+          assertThatThrownBy(() -> session.update("valve", SessionCopiesTest::valve))
+              .isInstanceOf(UnavailableException.class)
+              .hasMessageContaining("no spare ids");
+        });
+    try (Keelson db = Keelson.connect(second)) {
+      db.edit(folder.resolve("file")).close();
+    }
+    offline(second, "file", session -> session.update("valve", SessionCopiesTest::valve));
+    ObjectEditingSession session = ann.edit(folder.resolve("file"));
+    assertThat(session.edits()).hasSize(2);
+    assertThat(session.save()).isPositive();
   }
 
   @Test
-  void aTakenIdCanBeKeptThoughTheCopysObjectHasChanged() throws IOException {
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
-    ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), new Part("large pump")));
+  void spareIdsOutlastRestartsAndAMoveAndAreNeverGivenOutTwice() throws IOException {
+    prepareLaptop();
+    offline(laptop(), "file", session -> valves.add(session.update("1", SessionCopiesTest::valve)));
+    Files.move(folder.resolve("cache"), folder.resolve("moved"));
+    Files.move(spareIds(), folder.resolve("moved.ids"));
+    offline(
+        yard.options().withCacheFile(folder.resolve("moved")),
+        "file",
+        session ->
+            session.write(
+                "many", tx -> IntStream.range(0, 16_000).forEach(_ -> valves.add(valve(tx)))));
+
+    ann.edit(folder.resolve("file")).save();
+    assertThat(Set.copyOf(valves)).hasSize(16_001);
+    assertThat(bob.<List<Part>>read(view -> view.getAll(valves))).containsOnly(new Part("valve"));
+  }
+
+  @Test
+  void anotherProgramsFileInThePlaceOfTheSpareIdsIsLeftAlone() throws IOException {
+    Files.writeString(spareIds(), "notes");
+    try (Keelson db = Keelson.connect(laptop())) {
+      ObjectEditingSession session = db.edit(folder.resolve("file"));
+      session.update("valve", SessionCopiesTest::valve);
+      assertThat(session.save()).isPositive();
+    }
+    assertThat(spareIds()).hasContent("notes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openingAFileMovesItsTakenIdsAndNoCommittedReference(boolean hasChanged) throws IOException {
+    saveOneOfTwoClonesThatShareAnId(SessionCopiesTest::valve);
+    Part pump = new Part(hasChanged ? "large pump" : "pump");
+    if (hasChanged) {
+      ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), pump));
+    }
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
 
-    late.keepMine(late.clashes().getFirst());
-    assertThat(late.save()).isPositive();
+    assertThat(late.clashes()).isEmpty();
+    assertThat(late.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
+        .containsExactly(pump);
+    late.write("rename", this::rename);
+    Ref<Part> moved = Ref.of(Part.class, late.edits().getFirst().written()[0]);
+    late.save();
+    assertThat(partsOf(deck)).containsExactly(pump);
+    assertThat(bob.<Part>read(view -> view.get(moved))).isEqualTo(new Part("valve"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOpenSessionRunsNoCodeOnceAnIdIsTaken(Call first) throws IOException {
+    ObjectEditingSession late = openOneCloneAndThenSaveTheOther();
+
+    assertIsRefused(late, first);
+    for (Call call : Call.values()) {
+      assertIsRefused(late, call);
+    }
+    assertThatThrownBy(late::offline).hasMessageContaining("open it again");
+    late.close();
+    ObjectEditingSession reopened = ann.edit(folder.resolve("copy"));
+    assertThat(reopened.edits()).hasSize(1);
+    assertThat(reopened.save(this::rename)).isPositive();
+    assertThat(partsOf(deck)).containsExactly(new Part("pump"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldReferenceNeitherShowsNorChangesTheCopysObject(boolean discards) throws IOException {
+    ObjectEditingSession late = openOneCloneAndThenSaveTheOther();
+    Clash taken = late.clashes().getFirst();
+    assertThat(taken.type()).isEqualTo(Clash.TAKEN_ID);
+    if (discards) {
+      late.discard(taken.edit());
+    } else {
+      late.keepMine(taken);
+    }
+
+    for (Call call : Call.values()) {
+      assertIsRefused(late, call);
+    }
+    assertThat(late.save() > 0).isEqualTo(!discards);
+    late.close();
+    assertThat(ann.edit(folder.resolve("copy")).save(this::rename)).isPositive();
+    assertThat(partsOf(deck)).containsExactly(new Part("pump"));
+  }
+
+  @Test
+  void anIdThatIsTakenAfterItsEditWasDiscardedStopsEditsToo() throws IOException {
+    editTwoCopiesOffline(true, SessionCopiesTest::valve);
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    late.discard(late.edits().getFirst());
+    late.write("unrelated", tx -> tx.create(new Part("vent")));
+    ann.edit(folder.resolve("file")).save();
+
+    assertIsRefused(late, Call.EDIT);
+  }
+
+  @Test
+  void noMergeRunsOnceAnIdIsTaken() throws IOException {
+    editTwoCopiesOffline(true, SessionCopiesTest::valve);
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    late.write("rename", this::rename);
+    ann.edit(folder.resolve("file")).save();
+    Clash overDeck = late.clashes().getLast();
+
+    assertThatThrownBy(
+            () -> late.resolve(overDeck, Deck.class, (_, _, _) -> new Deck("tween", valves)))
+        .hasMessageContaining("open it again");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anIdThatWasCommittedBeforeItWasGivenOutAgainIsNotMoved(boolean inOneEdit)
       throws IOException {
-    saveOneOfTwoCopiesThatShareAnId();
-    try (Keelson db = Keelson.connect(laptop())) {
-      db.read(view -> view.get(deck));
-    }
-    yard.stopNode(1);
-    try (Keelson db = Keelson.connect(laptop().withTimeout(Duration.ofMillis(200)))) {
-      ObjectEditingSession session = db.edit(folder.resolve("empty copy"));
-      if (!inOneEdit) {
-        session.write("rename", this::rename);
-      }
-      session.write(
-          "valve",
-          tx -> {
-            tx.create(new Part("valve"));
-            if (inOneEdit) {
-              rename(tx);
-            }
-          });
-    }
-    yard.startNode(1);
-
-    ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
-    assertThat(catchThrowable(() -> late.keepMine(late.clashes().getFirst())))
-        .hasMessageContaining("cannot be told for certain");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDisplayAfterTheLastEditLetsATakenIdMove(boolean reopens) throws IOException {
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
-    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
-    late.read(view -> view.get(deck));
-    if (reopens) {
-      late.close();
-      late = ann.edit(folder.resolve("copy"));
-    }
-    late.keepMine(late.clashes().getFirst());
-    Ref<Part> valve = Ref.of(Part.class, late.edits().getFirst().written()[0]);
-    late.save();
-    assertThat(
-            ann.<List<Part>>read(
-                view -> view.getAll(List.of(view.get(deck).parts.getFirst(), valve))))
-        .containsExactly(new Part("pump"), new Part("valve"));
+    assertIsNotMovedAfter(
+        session -> {
+          if (!inOneEdit) {
+            session.write("rename", this::rename);
+          }
+          session.write(
+              "valve",
+              tx -> {
+                valve(tx);
+                if (inOneEdit) {
+                  rename(tx);
+                }
+              });
+        });
   }
 
   @Test
-  void aTakenIdIsNotMovedIfAnEditMayHaveItFromADisplayOfTheCopysSave() throws IOException {
-    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
-    linkWhatTheDeckShows(late);
-    assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
-        .hasMessageContaining("cannot be told for certain");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = KeelsonException.class)
-  void editsThatMeanBothObjectsOfATakenIdCanBeSaved() throws IOException {
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
-    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
-    Ref<Deck> lower = linkWhatTheDeckShows(late);
-    late.clashes().forEach(late::keepMine);
-    late.save();
-    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(lower).parts)))
-        .containsExactly(new Part("pump"));
+  void aReferenceTakenFromTheDisplayIsNotMoved() throws IOException {
+    assertIsNotMovedAfter(
+        session -> {
+          List<Ref<Part>> shown = session.offline().get(deck).parts;
+          session.write("lower", tx -> tx.create(new Deck("lower", shown)));
+        });
   }
 
   @Test
   void plainBytesUnderATakenIdAreSavedOnceTheUserHasCheckedThem() throws IOException {
     byte[] scan = {1, 2, 3};
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId(tx -> Ref.of(Part.class, tx.raw().create(scan)));
-    try (ObjectEditingSession late = ann.edit(folder.resolve("copy"))) {
-      late.keepMine(late.clashes().getFirst());
-    }
+    saveOneOfTwoClonesThatShareAnId(tx -> Ref.of(Part.class, tx.raw().create(scan)));
+    ann.edit(folder.resolve("copy")).close();
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
     assertThat(late.clashes()).extracting(Clash::type).containsExactly(Clash.UNVERIFIED);
     assertThatThrownBy(late::save).hasMessageContaining("plain bytes");
@@ -148,18 +251,17 @@ class SessionCopiesTest {
     late.save();
     assertThat(ann.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
         .isEqualTo(scan);
-    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
-        .containsExactly(new Part("pump"));
+    assertThat(partsOf(deck)).containsExactly(new Part("pump"));
   }
 
   @Test
   void aMergeOfPlainBytesHidesNoEarlierEditThatNeedsChecking() throws IOException {
     long note = bob.update(tx -> tx.raw().create(new byte[] {1}));
-    Keelson ann =
-        saveOneOfTwoCopiesThatShareAnId(tx -> Ref.of(Part.class, tx.raw().create(new byte[] {9})));
+    editTwoCopiesOffline(true, tx -> Ref.of(Part.class, tx.raw().create(new byte[] {9})));
     EditingSession late = ann.edit(folder.resolve("copy")).raw();
     late.write("note", tx -> tx.put(note, new byte[] {2}));
     late.write("second note", tx -> tx.create(new byte[] {4}));
+    ann.edit(folder.resolve("file")).save();
     bob.write(tx -> tx.raw().put(note, new byte[] {3}));
     late.keepMine(late.clashes().getLast());
     late.keepMine(late.clashes().getFirst());
@@ -168,133 +270,6 @@ class SessionCopiesTest {
         .allMatch(clash -> clash.type().equals(Clash.UNVERIFIED))
         .map(Clash::edit)
         .isEqualTo(late.edits());
-  }
-
-  @Test
-  void aReferenceTakenFromTheDisplayIsNotMoved() throws IOException {
-    saveOneOfTwoCopiesThatShareAnId();
-    try (Keelson db = Keelson.connect(laptop())) {
-      db.read(view -> view.get(deck));
-    }
-    yard.stopNode(1);
-    try (Keelson db = Keelson.connect(laptop().withTimeout(Duration.ofMillis(200)))) {
-      ObjectEditingSession session = db.edit(folder.resolve("empty copy"));
-      List<Ref<Part>> shown = session.offline().get(deck).parts;
-      session.write("lower", tx -> tx.create(new Deck("lower", shown)));
-    }
-    yard.startNode(1);
-
-    ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
-    assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
-        .hasMessageContaining("cannot be told for certain");
-    assertThat(late.edits()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHeldReferenceDoesNotChangeOrLinkTheCopysObject(boolean discards) throws IOException {
-    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
-    Clash clash = late.clashes().getFirst();
-    Ref<Part> valve = valves.getFirst();
-    if (discards) {
-      late.discard(clash.edit());
-    } else {
-      late.keepMine(clash);
-    }
-
-    assertThatThrownBy(() -> late.write("size", tx -> tx.put(valve, new Part("large valve"))))
-        .isInstanceOf(NoSuchObjectException.class);
-    assertThatThrownBy(
-            () -> late.write("place", tx -> tx.create(new Deck("lower", List.of(valve)))))
-        .isInstanceOf(NoSuchObjectException.class);
-    late.write("rename", this::rename);
-    late.write("rename again", this::rename);
-    assertThat(late.save()).isPositive();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void neitherASaveNorAMergeUsesAHeldReference(boolean discards) throws IOException {
-    Index<String, Part> tags = bob.update(tx -> tx.createIndex(String.class, Part.class));
-    RefSet<Part> approved = bob.update(tx -> tx.createSet(Part.class));
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
-    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
-    Clash taken = late.clashes().getFirst();
-    Ref<Part> valve = valves.getFirst();
-    if (discards) {
-      late.discard(taken.edit());
-    } else {
-      late.keepMine(taken);
-    }
-
-    late.write("rename", this::rename);
-    List<Consumer<ObjectTransaction>> bodies =
-        List.of(
-            tx -> tx.put(valve, new Part("large valve")),
-            tx -> tx.delete(valve),
-            tx -> tx.get(tx.create(new Deck("lower", List.of(valve)))),
-            tx -> tags.put(tx, "V", valve),
-            tx -> approved.add(tx, valve));
-    assertThat(bodies)
-        .allSatisfy(
-            body ->
-                assertThatThrownBy(() -> late.save(body))
-                    .hasMessageContaining("no longer the one"));
-    late.save(tx -> tags.put(tx, "P", tx.get(deck).parts.getFirst()));
-
-    Ref<Deck> lower = ann.update(tx -> tx.create(new Deck("lower", List.of())));
-    Consumer<ObjectTransaction> change =
-        tx -> {
-          tx.put(lower, new Deck("tween", List.of()));
-          tags.put(tx, "V", tx.create(new Part("vent")));
-        };
-    late.write("change", change);
-    ann.write(change);
-    List<Clash> clashes = late.clashes();
-    assertThatThrownBy(
-            () ->
-                late.resolve(
-                    clashes.getFirst(), Deck.class, (_, _, _) -> new Deck("main", List.of(valve))))
-        .isInstanceOf(NoSuchObjectException.class);
-    assertThatThrownBy(() -> late.resolveEntry(clashes.getLast(), Part.class, (_, _, _) -> valve))
-        .isInstanceOf(NoSuchObjectException.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHeldReferenceDoesNotRemoveTheCopysObjectFromASet(boolean inSave) throws IOException {
-    RefSet<Part> approved = bob.update(tx -> tx.createSet(Part.class));
-    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
-    ann.write(tx -> approved.add(tx, tx.get(deck).parts.getFirst()));
-    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
-    late.keepMine(late.clashes().getFirst());
-    Consumer<Consumer<ObjectTransaction>> run =
-        inSave ? late::save : body -> late.write("reject", body);
-
-    assertThatThrownBy(() -> run.accept(tx -> approved.remove(tx, valves.getFirst())))
-        .hasMessageContaining("no longer the one");
-    run.accept(tx -> approved.remove(tx, tx.get(deck).parts.getFirst()));
-    late.save();
-    assertThat(ann.<Long>read(view -> approved.stream(view).count())).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aHeldReferenceDoesNotShowTheCopysObject() throws IOException {
-    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
-    late.keepMine(late.clashes().getFirst());
-
-    assertThat(late.<Optional<Part>>read(view -> view.find(valves.getFirst())))
-        .isNotEqualTo(Optional.of(new Part("pump")));
-  }
-
-  @Test
-  void discardingATakenIdLeavesTheCopysObjectUsable() throws IOException {
-    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
-    late.discard(late.clashes().getFirst().edit());
-
-    late.write("rename", this::rename);
-    assertThat(late.save()).isPositive();
   }
 
   @Test
@@ -378,35 +353,103 @@ class SessionCopiesTest {
     tx.modify(deck, old -> new Deck("main", old.parts));
   }
 
-  private Ref<Deck> linkWhatTheDeckShows(ObjectEditingSession session) {
-    List<Ref<Part>> shown = session.read(view -> view.get(deck).parts);
-    return session.update("lower", tx -> tx.create(new Deck("lower", shown)));
+  private static Ref<Part> valve(ObjectTransaction tx) {
+    return tx.create(new Part("valve"));
   }
 
-  private Keelson saveOneOfTwoCopiesThatShareAnId() throws IOException {
-    return saveOneOfTwoCopiesThatShareAnId(tx -> tx.create(new Part("valve")));
+  private List<Part> partsOf(Ref<Deck> one) {
+    return bob.read(view -> view.getAll(view.get(one).parts));
   }
 
-  private Keelson saveOneOfTwoCopiesThatShareAnId(Function<ObjectTransaction, Ref<Part>> unsaved)
-      throws IOException {
-    Path file = folder.resolve("file");
-    ClientOptions laptop = laptop();
-    try (Keelson db = Keelson.connect(laptop)) {
+  private Path spareIds() {
+    return folder.resolve("cache.ids");
+  }
+
+  private void assertIsRefused(ObjectEditingSession session, Call call) {
+    Ref<Part> held = valves.getFirst();
+    assertThatThrownBy(
+            () -> {
+              switch (call) {
+                case READ -> session.read(view -> view.find(held));
+                case EDIT -> session.write("size", tx -> tx.put(held, new Part("large valve")));
+                case REDO -> session.redo();
+                case SAVE_WITH_BODY -> session.save(tx -> tx.delete(held));
+              }
+            })
+        .isInstanceOf(KeelsonException.class)
+        .hasMessageContaining("open it again");
+  }
+
+  /** The edits are made offline, with the id of an object that the cache has already heard of. */
+  private void assertIsNotMovedAfter(Consumer<ObjectEditingSession> edits) throws IOException {
+    byte[] clone = prepareLaptop();
+    Files.copy(folder.resolve("file"), folder.resolve("copy"));
+    offline(laptop(), "file", this::addPump);
+    ann.edit(folder.resolve("file")).save();
+    try (Keelson db = Keelson.connect(laptop())) {
       db.read(view -> view.get(deck));
-      db.edit(file).close();
     }
-    Path copy = Files.copy(file, folder.resolve("copy"));
-    Files.copy(file, folder.resolve("empty copy"));
+    Files.write(spareIds(), clone);
+    offline(laptop(), "copy", edits);
+
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    List<EditingSession.Edit> kept = late.edits();
+    assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
+        .hasMessageContaining("cannot be told for certain");
+    assertThatThrownBy(() -> late.read(view -> view.get(deck))).hasMessageContaining("discard");
+    assertThat(late.edits()).isNotEmpty().isEqualTo(kept);
+  }
+
+  private ObjectEditingSession openOneCloneAndThenSaveTheOther() throws IOException {
+    editTwoCopiesOffline(true, SessionCopiesTest::valve);
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    late.read(view -> view.get(valves.getFirst()));
+    ann.edit(folder.resolve("file")).save();
+    return late;
+  }
+
+  private void saveOneOfTwoClonesThatShareAnId(Function<ObjectTransaction, Ref<Part>> unsaved)
+      throws IOException {
+    editTwoCopiesOffline(true, unsaved);
+    ann.edit(folder.resolve("file")).save();
+  }
+
+  /**
+   * One copy adds a pump to the deck, and the other creates an object.
+   *
+   * @param clonesDisk whether the second finds the spare ids as the first did, in the same inode
+   */
+  private void editTwoCopiesOffline(
+      boolean clonesDisk, Function<ObjectTransaction, Ref<Part>> unsaved) throws IOException {
+    byte[] clone = prepareLaptop();
+    Files.copy(folder.resolve("file"), folder.resolve("copy"));
+    offline(laptop(), "file", this::addPump);
+    if (clonesDisk) {
+      Files.write(spareIds(), clone);
+    }
+    offline(laptop(), "copy", session -> valves.add(session.update("valve", unsaved)));
+  }
+
+  private void addPump(ObjectEditingSession session) {
+    session.write(
+        "pump",
+        tx -> tx.modify(deck, old -> new Deck(old.name, List.of(tx.create(new Part("pump"))))));
+  }
+
+  /** Returns the content of its file of spare ids. */
+  private byte[] prepareLaptop() throws IOException {
+    try (Keelson db = Keelson.connect(laptop())) {
+      db.read(view -> view.get(deck));
+      db.edit(folder.resolve("file")).close();
+    }
+    return Files.readAllBytes(spareIds());
+  }
+
+  private void offline(ClientOptions client, String file, Consumer<ObjectEditingSession> work) {
     yard.stopNode(1);
-    try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
-      db.edit(file)
-          .write(
-              "pump", tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
-      valves.add(db.edit(copy).update("valve", unsaved));
+    try (Keelson db = Keelson.connect(client.withTimeout(Duration.ofMillis(200)))) {
+      work.accept(db.edit(folder.resolve(file)));
     }
     yard.startNode(1);
-    Keelson ann = Keelson.of(yard.connect());
-    ann.edit(file).save();
-    return ann;
   }
 }

@@ -109,7 +109,6 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
-    keptSessions = new KeptSessions(transactions, this::history);
     bodies = transactions.bodies;
     runner = transactions.runner;
     session.addParticipant(locks);
@@ -118,6 +117,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     session.addParticipant(refiller);
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
+    keptSessions = new KeptSessions(transactions, this::history, path);
     cacheFile = path == null ? null : CacheFile.open(path, session, diskTimeoutNanos());
   }
 

@@ -40,7 +40,12 @@ final class CacheFiles implements AutoCloseable {
       } else if (bytes.length > 100 && world.chance(0.2)) {
         bytes[place - 1] ^= 1;
       }
-      return Files.write(create(), bytes);
+      Path left = Files.write(create(), bytes);
+      Path spareIds = Path.of(file + ".ids");
+      if (Files.exists(spareIds)) {
+        Files.move(spareIds, Path.of(left + ".ids")); // A copy would have none.
+      }
+      return left;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

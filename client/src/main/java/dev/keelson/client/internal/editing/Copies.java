@@ -3,19 +3,28 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.SavedWork;
+import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Keeps the work in a session's file when a copy of the file has been saved first. */
 final class Copies {
+  private static final System.Logger LOG = System.getLogger(Copies.class.getName());
+
   private Copies() {}
 
   /**
@@ -56,25 +65,43 @@ final class Copies {
               return kept;
             });
     state.replace(next, state.abandoned);
+    dropped.forEach(edit -> state.takenIds.forget(edit.objects.created()));
     return List.copyOf(dropped);
+  }
+
+  /** For a file that has just been opened, so that the program holds none of its ids. */
+  static void moveTakenIdsIfCertain(SessionState state) {
+    EditLog log = state.log;
+    long[] created = log.objects.ids().filter(log.objects::isCreated).toArray();
+    if (state.takenIds.findAmong(created).isPresent()) {
+      tryToMove(state).ifPresent(reason -> LOG.log(System.Logger.Level.DEBUG, reason));
+    }
   }
 
   /** Gives other ids to the new objects whose ids the copy has used. Both had them offline. */
   static void moveTakenIds(SessionState state) {
+    Optional<String> refusal = tryToMove(state);
+    if (refusal.isPresent()) {
+      throw new KeelsonException(refusal.get());
+    }
+  }
+
+  /** Returns why it cannot. The clashes then stay. */
+  private static Optional<String> tryToMove(SessionState state) {
     List<Clash> clashes = state.findClashes();
     if (clashes.stream().anyMatch(clash -> clash.isSavedCopy() || showsUnrecordedSave(clash))) {
-      throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
+      return Optional.of(SessionState.SAVED_FROM_A_COPY);
     }
     List<Clash> taken =
         clashes.stream().filter(clash -> clash.type().equals(Clash.TAKEN_ID)).toList();
     if (taken.isEmpty()) {
-      return;
+      return Optional.empty();
     }
     List<RecordedEdit> edits = state.log.edits();
     ObjectSet moved = ObjectSet.of(taken.stream().mapToLong(Clash::id).toArray());
     List<RecordedEdit> unsealed = edits.stream().filter(edit -> edit.evidence.seal() == 0).toList();
-    if (!Renumbering.canMove(unsealed, moved) || TakenIds.mayMeanTheCopys(state, moved)) {
-      throw new KeelsonException(
+    if (!Renumbering.canMove(unsealed, moved) || mayMeanTheCopys(state, moved)) {
+      return Optional.of(
           "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
               .formatted(taken.getFirst().edit().label()));
     }
@@ -95,8 +122,44 @@ final class Copies {
       next.add(edit.toEdit());
     }
     state.replace(next, state.abandoned);
-    state.givenUp.addAll(moved);
     state.spareIds.clear();
+    return Optional.empty();
+  }
+
+  /**
+   * True unless all edits that mention the ids, and all displays before them, are certain to
+   * precede the copy's save. What an edit read does not tell, since it may have taken a reference
+   * from a display.
+   */
+  private static boolean mayMeanTheCopys(SessionState state, ObjectSet ids) {
+    PageMasks created = new PageMasks();
+    long seen = 0;
+    long seenAtLastMention = 0;
+    for (RecordedEdit edit : state.log.edits()) {
+      Footprint objects = edit.objects;
+      created.addAll(objects.created());
+      // An offline edit's snapshot may be older than an earlier display's.
+      seen = Math.max(seen, Math.min(edit.newestShown, state.newestShown()));
+      seen = Math.max(seen, Math.max(objects.snapshot(), objects.newestRead()));
+      if (UsedIds.foundBy(edit).anyMatch(ids::contains)
+          || UsedIds.writtenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))) {
+        return true;
+      } else if (objects.created().intersects(ids)
+          || objects.readUnsaved().intersects(ids)
+          || UsedIds.writtenBy(edit).anyMatch(ids::contains)) {
+        seenAtLastMention = seen;
+      }
+    }
+    return mayBeUsedAt(state, ids, Math.min(seenAtLastMention, state.readIndex()));
+  }
+
+  private static boolean mayBeUsedAt(SessionState state, ObjectSet ids, long commit) {
+    try (Snapshot then = state.history.asOf(commit)) {
+      then.prefetch(ids.toArray());
+      return LongStream.of(ids.toArray()).anyMatch(id -> StoredVersions.of(then, id) != 0);
+    } catch (SnapshotTooOldException expired) {
+      return true;
+    }
   }
 
   /**

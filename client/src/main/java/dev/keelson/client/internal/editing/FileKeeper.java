@@ -23,6 +23,7 @@ import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.WorkFile;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,19 +37,20 @@ import org.jspecify.annotations.Nullable;
 final class FileKeeper implements Keeper {
   private static final System.Logger LOG = System.getLogger(FileKeeper.class.getName());
 
-  /** For the ids of objects that are created offline. */
-  private static final int SPARE_PAGES = 512;
-
   private final SessionState state;
   private final Transactions shared;
   private final WorkFile file;
   private final StoredSteps steps;
   private final FileBinding binding;
-  private long sparePage;
-  private long spareEnd;
+  private final SparePages sparePages;
 
-  /** False while a copy of the file from an earlier run may have the same spare pages. */
-  private boolean ownsSpares;
+  /** The file's own pages. It takes only seals from them, which its copies may share. */
+  private long sealPage;
+
+  private long sealEnd;
+
+  /** Whether this run has fetched those pages. */
+  private boolean ownsSeals;
 
   /** See {@link Step.Evidence#run}. It is above all ids, and leaves room for serial numbers. */
   private long run;
@@ -60,7 +62,8 @@ final class FileKeeper implements Keeper {
   private volatile Step.@Nullable Saving saving;
   private volatile boolean isClosed;
 
-  FileKeeper(SessionState state, Path path) {
+  FileKeeper(SessionState state, Path path, SparePages sparePages) {
+    this.sparePages = sparePages;
     this.state = state;
     shared = state.shared;
     Replay replay = new Replay(state);
@@ -83,8 +86,8 @@ final class FileKeeper implements Keeper {
     state.shownVersions.trackChanges();
     state.shownEntries.trackChanges();
     if (last != null) {
-      sparePage = last.sparePage();
-      spareEnd = last.spareEnd();
+      sealPage = last.sparePage();
+      sealEnd = last.spareEnd();
       if (last.saving() instanceof Step.Saving interrupted) {
         saving = interrupted;
         state.lastSave = SaveAttempt.interrupted(state.log, interrupted);
@@ -101,6 +104,7 @@ final class FileKeeper implements Keeper {
         }
         outcomes.settle();
         prepareEdit(true);
+        Copies.moveTakenIdsIfCertain(state);
       }
     } catch (UnavailableException
         | OverloadedException
@@ -108,6 +112,7 @@ final class FileKeeper implements Keeper {
         | DatabaseReplacedException e) {
       LOG.log(System.Logger.Level.DEBUG, "The next call that needs the cluster will try again", e);
     }
+    state.log.edits().forEach(edit -> edit.objects.created().forEach(state.takenIds::watch));
     if (file.isUncertain()) {
       steps.rewrite();
     }
@@ -139,33 +144,47 @@ final class FileKeeper implements Keeper {
               long id = Objects.requireNonNull(log.find(serial)).evidence.seal();
               throw new ConflictException(id, 0, version, SessionState.SAVED_FROM_A_COPY);
             });
+    state.takenIds.checkIn(view, log);
   }
 
   @Override
   public void prepareEdit(boolean isOnline) {
     moveIfEmpty(isOnline);
-    if (isOnline && (!ownsSpares || spareEnd - sparePage < SPARE_PAGES / 2)) {
+    if (!isOnline) {
+      return;
+    }
+    sparePages.refill(state.log.cache);
+    if (!ownsSeals || sealEnd - sealPage < SparePages.PAGES / 2) {
       binding.learnOrigin();
-      Reply.Allocated pages = shared.allocate(state.log.cache, SPARE_PAGES);
-      sparePage = pages.firstPage();
-      spareEnd = sparePage + pages.pages();
-      if (!ownsSpares) {
-        state.spareIds.clear();
+      Reply.Allocated pages = shared.allocate(state.log.cache, SparePages.PAGES);
+      sealPage = pages.firstPage();
+      sealEnd = sealPage + pages.pages();
+      if (!ownsSeals) {
+        state.spareIds.clear(); // Its page is an earlier run's.
       }
-      ownsSpares = true;
+      ownsSeals = true;
       steps.write(Change.NONE);
     }
   }
 
-  /** The file says first that the page is used, so that no later run gives out its ids again. */
   @Override
   public long takeSparePage() {
-    if (sparePage == spareEnd) {
-      return 0;
+    return sparePages.take(state.log.cache);
+  }
+
+  @Override
+  public void onSpareId(long id) {
+    state.takenIds.watch(id);
+  }
+
+  /** The file says first that the page is used, so that no later run takes its seal again. */
+  private long takeSeal() {
+    long page = 0;
+    if (sealPage != sealEnd) {
+      page = sealPage++;
+      steps.write(Change.NONE);
     }
-    long page = sparePage++;
-    steps.write(Change.NONE);
-    return page;
+    return Ids.of(state.spareIds.orAnyPage(page), 0);
   }
 
   @Override
@@ -179,7 +198,7 @@ final class FileKeeper implements Keeper {
               .filter(edit -> edit.evidence.run() != 0 || !hasRoom)
               .map(edit -> edit.evidence.seal())
               .findFirst()
-              .orElseGet(state.spareIds::takeSeal);
+              .orElseGet(this::takeSeal);
     }
     return seal;
   }
@@ -258,6 +277,9 @@ final class FileKeeper implements Keeper {
       return;
     }
     boolean isSaved = hasStoredEdits && state.log.isEmpty();
+    if (isSaved) {
+      state.takenIds.onSaved();
+    }
     if (saving != null || isSaved) {
       saving = null;
       hasStoredEdits &= !isSaved;
@@ -339,7 +361,7 @@ final class FileKeeper implements Keeper {
 
   private void leaveOtherHistory() {
     binding.moveToPresent();
-    sparePage = spareEnd;
+    sealPage = sealEnd;
     seal = 0;
     saving = null;
     state.spareIds.clear();
@@ -350,6 +372,6 @@ final class FileKeeper implements Keeper {
         new Step.Shown(
             state.shownVersions.takeChanges(change.isWhole()),
             state.shownEntries.takeChanges(change.isWhole()));
-    return change.toStep(binding.basis(), binding.origin(), sparePage, spareEnd, saving, shown);
+    return change.toStep(binding.basis(), binding.origin(), sealPage, sealEnd, saving, shown);
   }
 }

@@ -54,6 +54,9 @@ interface Keeper {
     return 0;
   }
 
+  /** Is told of each id that is given out offline. */
+  default void onSpareId(long id) {}
+
   /** See {@link Step.Evidence#seal}. */
   default long seal() {
     return 0;

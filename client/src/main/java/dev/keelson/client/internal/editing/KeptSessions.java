@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a client's sessions in files and its alternatives, and closes them with the client. */
 public final class KeptSessions {
@@ -16,9 +17,11 @@ public final class KeptSessions {
 
   private final Transactions shared;
   private final Supplier<History> history;
+  private final SparePages sparePages;
   private final List<Editor> open = new CopyOnWriteArrayList<>();
 
-  public KeptSessions(Transactions shared, Supplier<History> history) {
+  public KeptSessions(Transactions shared, Supplier<History> history, @Nullable Path cacheFile) {
+    sparePages = new SparePages(shared, cacheFile);
     this.shared = shared;
     this.history = history;
   }
@@ -26,7 +29,7 @@ public final class KeptSessions {
   public EditingSession openFile(Path path, EditingSession.References references) {
     shared.session.checkNotClosed();
     SessionState state = new SessionState(shared, history.get(), references);
-    FileKeeper keeper = new FileKeeper(state, path);
+    FileKeeper keeper = new FileKeeper(state, path, sparePages);
     Editor editor = register(state, keeper);
     try {
       editor.lock.alone(() -> keeper.start(editor.outcomes));

@@ -125,6 +125,9 @@ final class Saver {
     state.keeper.checkWritable();
     state.keeper.prepareSave();
     state.keeper.verify(true);
+    if (last != null) {
+      state.takenIds.check();
+    }
     EditLog log = state.log;
     Changes changes = log.structures.changes(log.objects);
     try {
@@ -139,6 +142,7 @@ final class Saver {
           .commitNumber();
     } catch (Clashed e) {
       state.reserver.onRefused(e.clashes);
+      state.takenIds.onClashes(e.clashes);
       throw state.conflict(e.clashes);
     } catch (InDoubtException e) {
       // One that the last body throws is about some other commit.
@@ -176,7 +180,8 @@ final class Saver {
     log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {
-      SaveBody.run(state, tx, last);
+      last.accept(tx);
+      tx.takeAdditions().applyIn(tx);
       if (state.abandoned.pageCount() > 0) {
         tx.forEachReference(
             state.references,

@@ -69,7 +69,7 @@ final class SessionRebase {
         (edit, isUnverified) -> seals.apply(edit));
   }
 
-  /** The edits keep their bodies unless a new object needs another id. */
+  /** The edits keep their bodies, up to the first whose new object needs another id. */
   EditLog ofMemory() {
     Lineage lineage = skipLostPages();
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
@@ -127,13 +127,14 @@ final class SessionRebase {
       BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
     ObjectSet moved =
-        ObjectSet.of(writableIds().filter(id -> !lineage.hasPageOf(id)).distinct().toArray());
+        ObjectSet.of(
+            LongStream.concat(writableIds(), keyedIds())
+                .filter(id -> !lineage.hasPageOf(id))
+                .toArray());
     formerIds.addAll(moved);
     Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
-    boolean movesNewObject =
-        LongStream.of(moved.toArray()).anyMatch(old.objects::isCreated)
-            || keyedIds().anyMatch(id -> !lineage.hasPageOf(id));
+    boolean mayHoldMovedId = false;
     catchUp();
     List<EditRevision> revised = shared.runner.read(present, view -> Rebase.onto(view, edits));
     EditLog next = new EditLog(present);
@@ -148,9 +149,12 @@ final class SessionRebase {
       if (moved.pageCount() > 0) {
         moves.apply(edit);
       }
-      if (movesNewObject) {
+      if (mayHoldMovedId) {
         edit.dropBody();
       }
+      mayHoldMovedId |=
+          original.objects.created().intersects(moved)
+              || original.creations.byKey().values().stream().anyMatch(moved::contains);
       edit.forgetVerdictsOn(old.seals);
       edit.setSeal(seals.apply(original, isUnverified));
       if (isUnverified) {

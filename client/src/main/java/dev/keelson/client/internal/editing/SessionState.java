@@ -16,7 +16,6 @@ import dev.keelson.client.internal.editing.log.ShownVersions;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Step;
-import dev.keelson.protocol.ObjectSet;
 import java.util.List;
 
 /** What the parts of one session share. Displays read it without the session's lock. */
@@ -33,11 +32,7 @@ final class SessionState {
    */
   final PageMasks abandoned = new PageMasks();
 
-  /**
-   * The ids that new objects have lost since the session was opened. The program may still hold
-   * them, and a copy of the file may have used them.
-   */
-  final PageMasks givenUp = new PageMasks();
+  final TakenIds takenIds = new TakenIds(this);
 
   final ShownVersions shownVersions = new ShownVersions();
   final ShownEntries shownEntries = new ShownEntries();
@@ -89,11 +84,7 @@ final class SessionState {
   /** Takes another log and stores it, or else throws and changes nothing. */
   void replace(EditLog next, PageMasks gone) {
     keeper.onReplacing(next, gone);
-    givenUp.addAll(gone.without(abandoned));
-    // A redo has used their keys again.
-    ObjectSet revived = abandoned.without(gone);
-    revived.forEach(abandoned::remove);
-    revived.forEach(givenUp::remove);
+    abandoned.without(gone).forEach(abandoned::remove); // A redo has used their keys again.
     abandoned.addAll(gone);
     log = next;
   }
@@ -106,7 +97,10 @@ final class SessionState {
   List<Clash> findClashes() {
     keeper.verify(true);
     EditLog edits = log;
-    return shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
+    List<Clash> clashes =
+        shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
+    takenIds.onClashes(clashes);
+    return clashes;
   }
 
   /** Tells of one clash, and of what to do. */

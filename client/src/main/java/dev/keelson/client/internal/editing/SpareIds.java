@@ -15,9 +15,6 @@ final class SpareIds {
   private long next;
   private int left;
 
-  /** The first id of the page, until it is taken. No object gets it, in any copy of a file. */
-  private long seal;
-
   SpareIds(SessionState state) {
     this.state = state;
   }
@@ -32,38 +29,29 @@ final class SpareIds {
 
   long take() {
     if (left == 0 || !state.log.cache.equals(cache)) {
-      takePage();
+      clear();
+      cache = state.log.cache;
+      next = Ids.of(orAnyPage(state.keeper.takeSparePage()), 1); // A page's first id is for a seal.
+      left = Ids.SLOTS - 1;
     }
     left--;
+    state.keeper.onSpareId(next);
     return next++;
   }
 
-  long takeSeal() {
-    if (seal == 0 || !state.log.cache.equals(cache)) {
-      takePage();
-    }
-    long taken = seal;
-    seal = 0;
-    return taken;
-  }
-
-  private void takePage() {
-    clear();
-    cache = state.log.cache;
-    long page = state.keeper.takeSparePage();
-    page = page == 0 ? state.shared.pollEmptyPage(state.log.cache) : page;
+  /** Given 0, a page that the client happens to hold. */
+  long orAnyPage(long spare) {
+    long page = spare == 0 ? state.shared.pollEmptyPage(state.log.cache) : spare;
     if (page == 0) {
       throw new UnavailableException(
-          "This edit needs the cluster, since the session has no spare ids. A session in a file"
-              + " gets them whenever it is opened online.");
+          "This edit needs the cluster, since there are no spare ids. A client gets them when it"
+              + " opens a session's file online, and keeps them beside its cache file. A copy of"
+              + " these files has none.");
     }
-    seal = Ids.of(page, 0);
-    next = seal + 1;
-    left = Ids.SLOTS - 1;
+    return page;
   }
 
   void clear() {
     left = 0;
-    seal = 0;
   }
 }

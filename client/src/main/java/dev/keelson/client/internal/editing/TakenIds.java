@@ -1,97 +1,133 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.Snapshot;
-import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.StoredVersions;
+import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
-import dev.keelson.client.internal.txn.Footprint;
-import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.protocol.ObjectSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
- * Ids that name both a new object of the edits and one that a copy of the file has saved. They can
- * be changed only if the edits mean their own objects by them throughout.
+ * Notices when the id of a file's new object has been saved for another object. That takes a cloned
+ * disk, or a copy of a file of an earlier release. Nobody can then tell which of the two the
+ * program means by the id, so the session runs none of its code until it is reopened.
  */
 final class TakenIds {
-  private TakenIds() {}
+  private final SessionState state;
 
-  /**
-   * Refuses a new edit that uses the copy's object under an id which the program may still hold for
-   * one of its own, unless the edit has come by the id in what it read.
-   */
-  static void checkNotHeld(SessionState state, RecordedEdit edit, LongPredicate isTaken) {
-    refuse(UsedIds.heldBy(state, edit, id -> state.givenUp.contains(id) && isTaken.test(id)));
+  /** The ids that may have been given out offline. Guarded by this. */
+  private final PageMasks watched = new PageMasks();
+
+  private volatile long taken;
+
+  TakenIds(SessionState state) {
+    this.state = state;
   }
 
-  /** The same for the ids that a merge holds. */
-  static void checkMerged(SessionState state, Set<Long> held) {
-    if (state.givenUp.pageCount() > 0) {
-      Set<Long> used = new TreeSet<>(held);
-      used.removeIf(id -> !state.givenUp.contains(id) || !state.isCommitted(id));
-      refuse(used);
+  synchronized void watch(long id) {
+    watched.add(id);
+  }
+
+  /** The session has no edits left, so only the ids of discarded ones still matter. */
+  synchronized void onSaved() {
+    forget(watched.without(state.abandoned));
+  }
+
+  /** For objects that are saved, by this file or a copy of it. */
+  synchronized void forget(ObjectSet saved) {
+    saved.forEach(watched::remove);
+  }
+
+  /** Throws if a taken id has been found. */
+  void checkNoneFound() {
+    if (taken != 0) {
+      throw new KeelsonException(
+          ("A copy of this session's file has saved another object under the id %d. The edits are"
+                  + " kept. Close the session, and open it again online, which gives its objects other"
+                  + " ids. Look them up again then. If a \"%s\" clash remains, discard its edit first.")
+              .formatted(taken, Clash.TAKEN_ID));
     }
   }
 
-  /** Whether the body of a save needs {@link #checkSaved}. */
-  static boolean mayBeHeld(SessionState state) {
-    return state.givenUp.pageCount() > 0 && state.keeper instanceof FileKeeper;
+  /** For a display of these edits, none of which has been saved. */
+  void checkIn(View view, EditLog log) {
+    find(view, watchedIds().filter(log.objects::isCreated).toArray()).ifPresent(id -> taken = id);
+    checkNoneFound();
   }
 
-  /** The same for the ids that the body of a save holds. */
-  static void checkSaved(SessionState state, Tx tx, Set<Long> held) {
-    Set<Long> used = new TreeSet<>(held);
-    used.removeIf(id -> !state.givenUp.contains(id) || tx.version(id) == 0);
-    refuse(used);
+  /** Asks the cluster, also about the objects of discarded edits. The caller holds the lock. */
+  void check() {
+    checkNoneFound();
+    findAmong(idsAtRisk()).ifPresent(id -> taken = id);
+    checkNoneFound();
   }
 
-  private static void refuse(Set<Long> used) {
-    if (!used.isEmpty()) {
-      throw new NoSuchObjectException(
-          ("Object %d is no longer the one that this session created: a copy of its file has saved"
-                  + " another under that id. Look the object up within the edit, or reopen the session.")
-              .formatted(used.iterator().next()));
+  /** The same for an edit, whose cache is at this number. It asks only if the cache cannot tell. */
+  void checkAt(long present) {
+    Cache cache = state.log.cache;
+    LongPredicate isUnused =
+        id -> cache.find(id, present) instanceof Copy copy && copy.number() == 0;
+    long[] ids = idsAtRisk();
+    if (ids.length > 0
+        && !state.shared.session.callInOrder(() -> LongStream.of(ids).allMatch(isUnused))) {
+      check();
     }
   }
 
-  /**
-   * True unless all edits that mention the ids, and all displays before them, are certain to
-   * precede the copy's save. What an edit read does not tell, since it may have taken a reference
-   * from a display.
-   */
-  static boolean mayMeanTheCopys(SessionState state, ObjectSet ids) {
-    PageMasks created = new PageMasks();
-    long seen = 0;
-    long seenAtLastMention = 0;
-    for (RecordedEdit edit : state.log.edits()) {
-      Footprint objects = edit.objects;
-      created.addAll(objects.created());
-      // An offline edit's snapshot may be older than an earlier display's.
-      seen = Math.max(seen, Math.min(edit.newestShown, state.newestShown()));
-      seen = Math.max(seen, Math.max(objects.snapshot(), objects.newestRead()));
-      if (UsedIds.foundBy(edit).anyMatch(ids::contains)
-          || UsedIds.writtenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))) {
-        return true;
-      } else if (objects.created().intersects(ids)
-          || objects.readUnsaved().intersects(ids)
-          || UsedIds.writtenBy(edit).anyMatch(ids::contains)) {
-        seenAtLastMention = seen;
+  void onClashes(List<Clash> clashes) {
+    for (Clash clash : clashes) {
+      if (clash.type().equals(Clash.TAKEN_ID) && isWatched(clash.id())) {
+        taken = clash.id();
       }
     }
-    return mayBeUsedAt(state, ids, Math.min(seenAtLastMention, state.readIndex()));
   }
 
-  private static boolean mayBeUsedAt(SessionState state, ObjectSet ids, long commit) {
-    try (Snapshot then = state.history.asOf(commit)) {
-      then.prefetch(ids.toArray());
-      return LongStream.of(ids.toArray()).anyMatch(id -> StoredVersions.of(then, id) != 0);
-    } catch (SnapshotTooOldException expired) {
-      return true;
+  /** One of these ids that the database has used, other than for an edit that a copy has saved. */
+  OptionalLong findAmong(long[] ids) {
+    if (ids.length == 0) {
+      return OptionalLong.empty();
     }
+    EditLog log = state.log;
+    return state.shared.runner.read(
+        log.cache,
+        view -> {
+          PageMasks saved = new PageMasks();
+          Seals.findSaved(view, log);
+          log.edits().stream()
+              .filter(RecordedEdit::isSavedByCopy)
+              .forEach(edit -> saved.addAll(edit.objects.created()));
+          return find(view, LongStream.of(ids).filter(id -> !saved.contains(id)).toArray());
+        });
+  }
+
+  private long[] idsAtRisk() {
+    EditLog log = state.log;
+    return watchedIds()
+        .filter(id -> log.objects.isCreated(id) || state.abandoned.contains(id))
+        .toArray();
+  }
+
+  private static OptionalLong find(View view, long[] ids) {
+    if (ids.length > 0) {
+      view.prefetch(ids);
+    }
+    return LongStream.of(ids).filter(id -> StoredVersions.of(view, id) != 0).findFirst();
+  }
+
+  private synchronized boolean isWatched(long id) {
+    return watched.contains(id);
+  }
+
+  private synchronized LongStream watchedIds() {
+    return LongStream.of(watched.toSet().toArray());
   }
 }

@@ -1,62 +1,18 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
-import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.protocol.Write;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The ids that an edit uses, and where it may have them from. */
 final class UsedIds {
   private UsedIds() {}
-
-  /** Those of some ids that it reads, changes or refers to. */
-  private static Set<Long> of(RecordedEdit edit, LongPredicate matters) {
-    Set<Long> used = new TreeSet<>();
-    edit.reads.forEach(used::add);
-    edit.objects.readUnsaved().forEach(used::add);
-    writtenBy(edit).forEach(used::add);
-    used.removeIf(id -> !matters.test(id));
-    return used;
-  }
-
-  /** The same, without those in the values and the committed entries that it has just read. */
-  static Set<Long> heldBy(SessionState state, RecordedEdit edit, LongPredicate matters) {
-    Set<Long> used = of(edit, matters);
-    if (!used.isEmpty()) {
-      foundBy(edit).forEach(used::remove);
-      valuesReadBy(state, edit).flatMapToLong(Renumbering::referencesIn).forEach(used::remove);
-    }
-    return used;
-  }
-
-  /** For an edit that has just run, so that the cache has them. */
-  private static Stream<byte[]> valuesReadBy(SessionState state, RecordedEdit edit) {
-    EditLog log = state.log;
-    return LongStream.concat(
-            LongStream.of(edit.reads.toArray()),
-            LongStream.of(edit.objects.readUnsaved().toArray()))
-        .mapToObj(
-            id ->
-                log.objects.latest(id) instanceof UnsavedObjects.State unsaved
-                    ? Optional.of(unsaved.value())
-                    : state.shared.session.callInOrder(
-                        () ->
-                            Optional.ofNullable(log.cache.find(id, edit.objects.snapshot()))
-                                .flatMap(copy -> Optional.ofNullable(copy.value()))))
-        .flatMap(Optional::stream);
-  }
 
   /** Those in the committed entries that it read, and in the committed values that it replaced. */
   static LongStream foundBy(RecordedEdit edit) {

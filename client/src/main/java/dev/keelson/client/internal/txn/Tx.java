@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +91,6 @@ public sealed class Tx extends Attempt
   private NodeStatus.@Nullable Releases releases;
   String message = "";
   private boolean over;
-  private @Nullable BiConsumer<Long, Need> readListener;
 
   /**
    * Begins where the cache stands.
@@ -144,19 +142,6 @@ public sealed class Tx extends Attempt
     } catch (Error e) {
       lock.poisonedBy = e;
       throw e;
-    }
-    if (readListener != null) {
-      readListener.accept(id, need);
-    }
-  }
-
-  /** Runs a body, and tells of each object that it locates, while that is at the cursor. */
-  public void followReads(BiConsumer<Long, Need> listener, Runnable body) {
-    readListener = listener;
-    try {
-      body.run();
-    } finally {
-      readListener = null;
     }
   }
 

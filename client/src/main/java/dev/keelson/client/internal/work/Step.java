@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param dropped the serial numbers of edits that are gone
  * @param edits each replaces the one with its serial number, or else comes last
  * @param abandoned further objects that will never exist
- * @param sparePage the first page that has never been used for ids, up to {@code spareEnd}
+ * @param sparePage the first page that has never been used for a seal, up to {@code spareEnd}.
+ *     Earlier releases took the ids of objects from these pages too.
  * @param saving the save that may have been sent, if any
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.

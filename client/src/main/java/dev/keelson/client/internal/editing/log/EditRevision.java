@@ -40,6 +40,7 @@ public final class EditRevision {
   final Map<Long, List<Long>> sumsRead;
   final Set<Long> restsOn;
   ObjectSet created;
+  Creations creations;
   ObjectSet readUnsaved;
   ObjectSet nodes;
   long snapshot;
@@ -69,6 +70,7 @@ public final class EditRevision {
     sumsRead = new HashMap<>(edit.sumsRead);
     restsOn = new HashSet<>(objects.restsOn());
     created = objects.created();
+    creations = edit.creations;
     readUnsaved = objects.readUnsaved();
     nodes = objects.nodes();
     snapshot = objects.snapshot();
@@ -129,7 +131,7 @@ public final class EditRevision {
             added,
             sumsRead,
             original.growth,
-            keepsBody ? original.creations : Creations.NONE,
+            keepsBody ? creations : Creations.NONE,
             original.origin,
             new Step.Evidence(
                 seal,

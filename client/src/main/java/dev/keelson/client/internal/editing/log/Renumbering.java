@@ -95,6 +95,7 @@ public final class Renumbering {
           }
         });
     edit.created = idsOf(edit.created);
+    edit.creations = edit.creations.withIds(this::idOf);
     edit.readUnsaved = idsOf(edit.readUnsaved);
     edit.nodes = idsOf(edit.nodes);
     rekey(edit.reads, this::idOf, read -> read);
