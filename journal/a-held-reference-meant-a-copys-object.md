@@ -1,5 +1,7 @@
 # A held reference came to mean the object of a file's copy
 
+This fix no longer holds: [a session whose id is taken runs no code](decisions/spare-ids-beside-the-cache.md).
+
 **Found by** an independent model tester, by reading. After `keepMine` or a discard of a taken id, a `Ref` that the program still holds names the copy's object, and an edit could change or link that.
 
 **Cause.** A `Ref` is only an id, and both objects had this one.

@@ -1,5 +1,7 @@
 # Sessions in files, offline edits and alternatives
 
+Its spare ids have moved: [they live beside the cache file](decisions/spare-ids-beside-the-cache.md).
+
 ## The problem
 
 A session lived in memory, so a crash lost a day's work. An edit began by asking for a read index, so offline it waited out the timeout and failed, even on a cached and claimed object.

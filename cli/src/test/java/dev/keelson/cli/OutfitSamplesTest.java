@@ -13,6 +13,7 @@ import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import dev.keelson.testkit.TestDatabase;
@@ -131,6 +132,9 @@ class OutfitSamplesTest extends SamplesFixture {
           .map(Object::toString)
           .containsExactly("widen", "remove", "branch", "narrow");
       assertOfflineEdits(session.offline());
+      // A copy of the file may have given out its spare ids.
+      assertThatThrownBy(() -> session.write("new", ObjectTransaction::createSum))
+          .hasMessageContaining("no spare ids");
     }
     runCluster(
         options -> {

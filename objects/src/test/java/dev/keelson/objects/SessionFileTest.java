@@ -514,19 +514,23 @@ class SessionFileTest {
         db.edit(file).close();
       }
       Path copy = Files.copy(file, folder.resolve("copy"));
+      byte[] clone = Files.readAllBytes(folder.resolve("cache.ids"));
       yard.stopNode(1);
       Ref<Pipe> pipe;
       try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
         pipe = db.edit(file).update("one", tx -> tx.create(new Pipe(1)));
+      }
+      Files.write(folder.resolve("cache.ids"), clone); // As on a clone of the disk.
+      try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
         List<Ref<Pipe>> others =
             db.edit(copy).update("two", tx -> List.of(tank.route(tx, 2), tank.route(tx, 3)));
         assertThat(others).contains(pipe);
       }
       yard.startNode(1);
       Keelson db = Keelson.of(yard.connect());
+      ObjectEditingSession late = db.edit(copy);
       db.edit(file).save();
 
-      ObjectEditingSession late = db.edit(copy);
       assertThatThrownBy(late::save).isInstanceOf(ConflictException.class);
       late.clashes().forEach(late::keepMine);
       late.save();
