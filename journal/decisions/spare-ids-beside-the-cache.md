@@ -19,6 +19,7 @@ Once one had saved, an id named two objects. A held `Ref` showed the stranger, a
 ## Details that the design lacked
 
 - **An edit needs a seal even if it creates nothing,** and seals came from the same stock. A copied cache would have refused every offline edit. So the session's file keeps its pages, for seals alone, which copies may share. Its format does not change, and an old file's spare ids are never used for objects again.
+- **One request fetches both stocks.** With two, the second moved the client on to another shard, and a test of rollbacks lost an id there.
 - **The device number can change at a reboot,** so the file records the inode, and not Java's file key.
 - **Where Java knows no creation time it gives the time of the last change.** So each write puts that time back.
 - **0.6.0's programs call `keepMine` on the clash, and then `save()`.** Neither runs code that can hold an id, so both still work.

@@ -8,6 +8,7 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.StoredSteps.Change;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -21,6 +22,7 @@ import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.work.SparePages;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.WorkFile;
 import dev.keelson.protocol.Ids;
@@ -150,15 +152,14 @@ final class FileKeeper implements Keeper {
   @Override
   public void prepareEdit(boolean isOnline) {
     moveIfEmpty(isOnline);
-    if (!isOnline) {
-      return;
-    }
-    sparePages.refill(state.log.cache);
-    if (!ownsSeals || sealEnd - sealPage < SparePages.PAGES / 2) {
+    Cache cache = state.log.cache;
+    boolean needsSeals = !ownsSeals || sealEnd - sealPage < SparePages.PAGES / 2;
+    if (isOnline && (needsSeals || sparePages.needsRefill(cache))) {
       binding.learnOrigin();
-      Reply.Allocated pages = shared.allocate(state.log.cache, SparePages.PAGES);
+      Reply.Allocated pages = shared.allocate(cache, 2 * SparePages.PAGES);
       sealPage = pages.firstPage();
-      sealEnd = sealPage + pages.pages();
+      sealEnd = sealPage + pages.pages() / 2;
+      sparePages.refill(cache, sealEnd, sealPage + pages.pages());
       if (!ownsSeals) {
         state.spareIds.clear(); // Its page is an earlier run's.
       }

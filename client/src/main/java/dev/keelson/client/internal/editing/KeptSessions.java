@@ -5,6 +5,7 @@ import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.work.SparePages;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

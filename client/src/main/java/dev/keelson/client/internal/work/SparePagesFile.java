@@ -1,4 +1,4 @@
-package dev.keelson.client.internal.editing;
+package dev.keelson.client.internal.work;
 
 import dev.keelson.client.internal.cachefile.FileClaim;
 import dev.keelson.protocol.Folders;

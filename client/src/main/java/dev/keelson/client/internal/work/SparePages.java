@@ -1,9 +1,8 @@
-package dev.keelson.client.internal.editing;
+package dev.keelson.client.internal.work;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.txn.Transactions;
-import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -13,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * A client's empty pages for the objects that its session files create offline. They belong to the
  * client because people copy session files, and two copies must not give out the same ids.
  */
-final class SparePages {
+public final class SparePages {
   private static final System.Logger LOG = System.getLogger(SparePages.class.getName());
 
   /** Half of these have ids for over 16,000 objects. */
-  static final int PAGES = 512;
+  public static final int PAGES = 512;
 
   /** The pages from {@code next} up to {@code end}, in the database with this identity. */
   record Range(long database, long next, long end) {
@@ -35,22 +34,23 @@ final class SparePages {
   /** The history in which this run has fetched the pages, or null if it has not. */
   private @Nullable Cache fetchedIn;
 
-  SparePages(Transactions shared, @Nullable Path cacheFile) {
+  public SparePages(Transactions shared, @Nullable Path cacheFile) {
     this.shared = shared;
     file = cacheFile == null ? null : new SparePagesFile(cacheFile);
   }
 
-  /** Each run replaces the pages of the last, which a clone of the disk may have too. */
-  void refill(Cache cache) {
-    if (needsPages(cache)) {
-      Reply.Allocated pages = shared.allocate(cache, PAGES);
-      long end = pages.firstPage() + pages.pages();
-      replace(cache, new Range(identityOf(cache), pages.firstPage(), end));
-    }
+  /** Also true of an earlier run's pages, which a clone of the disk may have too. */
+  public synchronized boolean needsRefill(Cache cache) {
+    return range == null || !cache.equals(fetchedIn) || range.end - range.next < PAGES / 2;
+  }
+
+  /** Takes these pages, which the cluster has just handed out, in place of all others. */
+  public void refill(Cache cache, long first, long end) {
+    replace(cache, new Range(identityOf(cache), first, end));
   }
 
   /** A page, or 0. The file says first that it is used, so that no later run takes it again. */
-  long take(Cache cache) {
+  public long take(Cache cache) {
     long database = identityOf(cache);
     synchronized (this) {
       try {
@@ -71,10 +71,6 @@ final class SparePages {
         throw new KeelsonException(cannotKeep() + ": " + e + ". This edit was not made.", e);
       }
     }
-  }
-
-  private synchronized boolean needsPages(Cache cache) {
-    return range == null || !cache.equals(fetchedIn) || range.end - range.next < PAGES / 2;
   }
 
   private synchronized void replace(Cache cache, Range fetched) {
