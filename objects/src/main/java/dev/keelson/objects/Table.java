@@ -1,18 +1,17 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.DuplicateKeyException;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,6 +52,11 @@ public final class Table<T> implements Handle {
   private final ObjectCodec<T> members;
   private final long id;
 
+  /**
+   * Whether the table is known to take its members. That stays so, and a race only repeats work.
+   */
+  private boolean takesMembers;
+
   Table(ObjectCodec<T> members, long id) {
     this.members = members;
     this.id = id;
@@ -67,13 +71,20 @@ public final class Table<T> implements Handle {
     return members;
   }
 
-  /** Stores a record as a new member. */
+  /**
+   * Stores a record as a new member.
+   *
+   * @throws WrongTypeException if the table is declared for none of the records of {@code T}. See
+   *     {@link Keelson#addMemberTypes}
+   */
   public Ref<T> create(ObjectTransaction tx, T value) {
+    checkTakesMembers(tx);
     return tx.create(members, Marks.with(members.encode(value), id), tx.creator()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
   public Ref<T> create(ObjectTransaction tx, T value, Handle near) {
+    checkTakesMembers(tx);
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
@@ -87,8 +98,9 @@ public final class Table<T> implements Handle {
    * @throws IllegalArgumentException if it is in another table
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
+    checkTakesMembers(tx);
     try (var held = tx.guard.lock()) {
-      List<IndexSpec> indexes = readyIndexes(tx);
+      List<IndexSpec> indexes = tx.definitionOf(id).map(TableDefinition::ready).orElse(List.of());
       byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
       if (Membership.tableOf(stored) == 0) {
@@ -97,12 +109,29 @@ public final class Table<T> implements Handle {
     }
   }
 
+  private void checkTakesMembers(ObjectTransaction tx) {
+    if (!takesMembers && tx.definitionOf(id).orElse(null) instanceof TableDefinition definition) {
+      checkTakes(definition, members.recordNames());
+      takesMembers = true;
+    }
+  }
+
+  /** One record in common is enough, since a later program may have more subtypes. */
+  void checkTakes(TableDefinition definition, List<String> records) {
+    if (!definition.records().isEmpty() && Collections.disjoint(definition.records(), records)) {
+      throw new WrongTypeException(
+          ("%s is for %.200s, and not for %.200s. Declare it with the right type, or if it is to"
+                  + " hold both, call addMemberTypes once")
+              .formatted(this, definition.records(), records));
+    }
+  }
+
   private void storeKeysAsRead(ObjectTransaction tx, Ref<T> member, List<IndexSpec> indexes) {
     byte[] stored = Objects.requireNonNull(tx.view().get(member.id()));
     byte[] read = members.asRead(stored);
     if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, read))) {
       try {
-        T value = tx.get(member);
+        T value = tx.getToReplace(member);
         byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
         if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
           tx.put(member, value);
@@ -110,18 +139,6 @@ public final class Table<T> implements Handle {
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
       }
-    }
-  }
-
-  /** None in an offline edit that lacks the definition. */
-  private List<IndexSpec> readyIndexes(ObjectTransaction tx) {
-    try {
-      return TableReader.of(tx.view()).definitionFor(id, IndexSpec.MEMBERS).ready();
-    } catch (UnavailableException notCached) {
-      if (tx.view() instanceof Draft edit && edit.isOffline()) {
-        return List.of();
-      }
-      throw notCached;
     }
   }
 

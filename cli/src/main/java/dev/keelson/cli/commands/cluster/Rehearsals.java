@@ -4,6 +4,7 @@ import static dev.keelson.cli.console.Printable.printable;
 
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
@@ -22,7 +23,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a live database's revocation on to its rehearsals, which hear nothing from it. */
+/**
+ * Passes a live database's revocation on to its rehearsals, which keep only what is in their own
+ * logs.
+ */
 final class Rehearsals {
   private record Probe(String address, Reply.@Nullable OwnLog log) {}
 
@@ -66,7 +70,12 @@ final class Rehearsals {
     for (List<String> nodes : rehearsals.values()) {
       String where = String.join(", ", nodes);
       try (AdminClient rehearsal = AdminClient.connect(at(nodes, options))) {
-        if (ClusterFolder.nodeNumbers(Stream.of(name))
+        if (!Waiting.until(StatusPoll.PATIENCE, () -> showsStatus(rehearsal, nodes))) {
+          out.printf(
+              "The rehearsal at %s takes only its own credentials just now. With those, revoke the name there too.%n",
+              printable(where));
+          continue;
+        } else if (ClusterFolder.nodeNumbers(Stream.of(name))
             .anyMatch(rehearsal.describe().nodes()::contains)) {
           failures.add(where + " (one of its own nodes has that name)");
           continue;
@@ -82,6 +91,11 @@ final class Rehearsals {
           "The name may still use the rehearsal at %s. Revoke it there with --rehearsal."
               .formatted(String.join("; ", failures)));
     }
+  }
+
+  /** It withholds that from those whom it would give no session, as until its next call. */
+  private static boolean showsStatus(AdminClient rehearsal, List<String> nodes) {
+    return nodes.stream().anyMatch(node -> !rehearsal.status(node).shards().isEmpty());
   }
 
   /** One that awaits its restore counts, since its backup may be older than the revocation. */
