@@ -34,6 +34,11 @@ These were found by reading it, and each has a test in `RedoIdsTest` or `RedoMod
 - **Indexes, sets, sums, tables and bytes had no keys.** A table is several objects. Only its definition takes the key, so the table keeps its id even if it gains an index.
 - **It refused to remove a vanished object from a set.** With keys that is known to be harmless.
 
+An independent model tester then found two more.
+
+- **A mutable key** that was changed after its use gave its id to another object. An edit now notes its keys' hash codes, and it or its redo is refused if they change.
+- **A removal after the redo,** by a reference without a key, did nothing. The session now refuses that for a set. For a list it cannot: see below.
+
 ## Not chosen
 
 - **Refuse only if the later edit read a value that holds a new id.** An id can hide in bytes or a number, so that is a guess again.
@@ -41,4 +46,6 @@ These were found by reading it, and each has a test in `RedoIdsTest` or `RedoMod
 
 ## What stays with the program
 
-A wrong key is believed. A later edit that copies a held id into a number or a text, and does nothing else with the creator's work, shows no dependency.
+A wrong key is believed. A reference without a key that is used only after the redo equals no other, so taking it off a list does nothing. 0.6.0 kept the id there if the object was unchanged, so this case has become worse, and `HeldIdsTest` expects it to fail. Only refusing every redo without keys would end it.
+
+ A later edit that copies a held id into a number or a text, and does nothing else with the creator's work, shows no dependency.

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, an id that the program holds reaches no other object, and look-ups still work. */
 class HeldIdsTest {
@@ -85,16 +87,35 @@ class HeldIdsTest {
   }
 
   @Test
-  void aLostIdPicksNoHangerAndRemovesNone() {
+  void aLostIdPicksNoHangerAndItsRemovalFromASetIsRefused() {
     Ref<Hanger> held = hangAndRedo();
-    session.write(
-        "use",
-        tx -> {
-          assertThat(tx.get(plan).hangers).doesNotContain(held);
-          set.remove(tx, held);
-        });
+    session.write("use", tx -> assertThat(tx.get(plan).hangers).doesNotContain(held));
+
+    assertThatThrownBy(() -> session.write("remove", tx -> set.remove(tx, held)))
+        .hasMessageContaining("tx.keyed(key).create");
+    assertThatThrownBy(() -> session.save(tx -> set.remove(tx, held)))
+        .hasMessageContaining("tx.keyed(key).create");
     session.save();
     assertThat(bob.<Long>read(view -> set.stream(view).count())).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A comparison of references leaves no trace",
+      withExceptions = AssertionError.class)
+  void aRemovalFromAListAfterTheRedoIsMadeOrRefused() {
+    Ref<Hanger> held = hangAndRedo();
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                session.save(
+                    tx ->
+                        tx.modify(
+                            plan,
+                            old ->
+                                new Plan(
+                                    old.hangers.stream().filter(h -> !h.equals(held)).toList()))));
+    assertThat(refusal != null || saved().size() == 1).isTrue();
   }
 
   @Test

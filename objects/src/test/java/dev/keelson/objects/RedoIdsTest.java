@@ -9,6 +9,7 @@ import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -235,6 +236,27 @@ class RedoIdsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> session.write("array", tx -> tx.keyed("a").keyed(new int[] {1})));
     assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatIsChangedAfterItsUseIsRefused() {
+    List<Integer> path = new ArrayList<>();
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                session.write(
+                    "walk",
+                    tx -> {
+                      tx.keyed(path).create(new Hanger(0));
+                      path.add(1);
+                    }))
+        .withMessageContaining("immutable");
+
+    session.write("hang", tx -> tx.keyed(path).create(new Hanger(firstFrame(tx))));
+    path.add(2);
+    setFrames(30);
+    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("immutable");
+    assertThat(session.edits()).hasSize(1);
   }
 
   @Test

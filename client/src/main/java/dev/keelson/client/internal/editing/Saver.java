@@ -181,7 +181,12 @@ final class Saver {
     changes.applyIn(tx);
     if (last != null) {
       last.accept(tx);
-      tx.takeAdditions().applyIn(tx);
+      Changes additions = tx.takeAdditions();
+      additions
+          .entries()
+          .forEach(
+              (set, members) -> UsedIds.membersIn(set, members).forEach(state::checkNotMadeAnew));
+      additions.applyIn(tx);
       if (state.abandoned.pageCount() > 0) {
         tx.forEachReference(
             state.references,

@@ -32,6 +32,9 @@ final class SessionState {
    */
   final PageMasks abandoned = new PageMasks();
 
+  /** Those of them that a redo or a restore may have replaced by an object with another id. */
+  final PageMasks madeAnew = new PageMasks();
+
   final TakenIds takenIds = new TakenIds(this);
 
   final ShownVersions shownVersions = new ShownVersions();
@@ -87,6 +90,15 @@ final class SessionState {
     abandoned.without(gone).forEach(abandoned::remove); // A redo has used their keys again.
     abandoned.addAll(gone);
     log = next;
+  }
+
+  void checkNotMadeAnew(long id) {
+    if (madeAnew.contains(id) && abandoned.contains(id)) {
+      throw new NoSuchObjectException(
+          ("Object %d has another id since a redo or a restore. Look it up again. A redo keeps the"
+                  + " id of an object that is created with tx.keyed(key).create.")
+              .formatted(id));
+    }
   }
 
   long readIndex() {
