@@ -40,3 +40,15 @@ Silence is counted in the ticks at which this node was reading, so its own pause
 - A path that passes pings and drops only full-sized packets is dialled afresh whenever a large message sticks, and looks healthy in between.
 
 **Tests.** `DeadLinksTest`, through a relay whose own TCP acknowledges everything, `HealthTest` and `WebTest`.
+
+## Checks
+
+| what | result |
+|---|---|
+| The tester's partition of 119 s without epoll, three times | Healthy 11, 4 and 4 s after the repair, on a loaded machine. It had taken two minutes |
+| One new node without epoll beside two of 0.6.0: idle for 12 s, an old one paused for 15 s, the new one for 10 s | No lane was ended. Each unanswered probe logs "no hello came in time" |
+| Torture seed 66001: only `reset`, `reset-bulk`, `reset-clients` and `forget-links`, without epoll | 17 faults, no violation |
+| Seeds 66002 (without epoll) and 66004, drawing from all faults | 16 and 9 faults, no violation. Only the first drew a reset |
+| Seed 66003: the resets beside pauses, a slow CPU, kills and an upgrade, with restless threads | 7 faults, no violation |
+
+The cost to a commit was not measured. A message from a peer gains one store and five checks of its type.
