@@ -8,6 +8,6 @@
 
 **Fix.** The peaks are saved in the data folder's file `capacity`. It is ignored if it is damaged, or if the disk or the limit has another size.
 
-**Cost.** One more small file, which earlier releases ignore. A restart no longer makes a node accept what others have taken. A folder that has never run with this release knows no earlier peak.
+**Cost.** One more small file, which earlier releases ignore. A restart no longer makes a node accept what others have taken. A folder that has never run with this release knows no earlier peak. That is now a stated limit: the disk counts as full, with the usual refusal. Guessing a peak from the disk's size was rejected, since a node that had always shared its disk would then count as failed when its own data filled it.
 
 **Test.** `LostCapacityTest.aProgramThatFillsTheDiskWhileTheNodeIsDownIsToBlame`.

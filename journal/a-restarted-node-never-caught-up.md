@@ -67,4 +67,4 @@ Any throttle does that to a program which offers more than it is given. So a nod
 ## Writes still stop on a very slow disk
 
 A related known issue stays open. `WriteThrottle` delays an answer by 1.5 s at most, so large writes use up its two checkpoints of memory before a slow checkpoint ends, and are then refused.
-A longer delay would stop the same writers for as long, so I built none. A fix needs checkpoints that give their memory back in parts. `WriteThrottleTest` has a case that is expected to fail.
+A longer delay would stop the same writers for as long, so I built none. A fix needs checkpoints that give their memory back in parts. It is now a stated limit, and `WriteThrottleTest` checks the refusal and that writes resume.

@@ -1,5 +1,7 @@
 # A shard's size counts replaced versions (an attempt, undone)
 
+**This has since been [fixed](bugs/moves-misjudged-the-size-of-a-copy.md).**
+
 **Found by** an independent model tester, who saw 357 MB reported for 22 MB of data. A drain was then told that no other node has room, although a copy would have fitted.
 
 **Cause.** A replica reports what its runs take on disk, with the versions that merges have not dropped yet and those that the history keeps.

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drained replica can go to two nodes. Both fit its data, but only one fits its baseline. */
 class MoveTargetTest {
@@ -42,9 +41,6 @@ class MoveTargetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The target is chosen without counting baselines",
-      withExceptions = AssertionError.class)
   void itGoesToTheLargeNodeIfThatWasAddedLast() {
     add(SMALL_BYTES);
     Machine large = add(LARGE_BYTES);

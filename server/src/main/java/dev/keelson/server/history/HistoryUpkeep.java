@@ -141,6 +141,16 @@ public final class HistoryUpkeep {
     return backfill.mayLackThrough(shard, through);
   }
 
+  /** Roughly what a shard's pins may cost: their files, and the store's replaced versions. */
+  public long pinnedBytes(int shard) {
+    if (kept().baselines().isEmpty() && kept().holds().isEmpty()) {
+      return 0;
+    }
+    return retention.pinnedFileBytes(history.shard(shard))
+        + context.host().storedBytes(shard)
+        - context.host().copyBytes(shard);
+  }
+
   /** Whether the other nodes have history that this one should have too. */
   public boolean lacksHistory() {
     return backfill.hasUnsavedFetches() || standings().anyMatch(Backfill.Standing::lacks);

@@ -243,6 +243,19 @@ final class Retention {
     return hasFreeSpace() && room - bytes >= slackBytes();
   }
 
+  /** The files that a shard's pins are read from. Spans hold other shards too. */
+  long pinnedFileBytes(ShardHistory shard) {
+    return pinned.spans.stream()
+            .filter(span -> span.covers(shard.shard))
+            .mapToLong(Span::fileBytes)
+            .sum()
+        + shard.patches.stream()
+            .filter(pinned.patches::contains)
+            .mapToLong(patch -> patch.files().bytes())
+            .sum()
+        + shard.archives.stream().mapToLong(archive -> archive.files.bytes()).sum();
+  }
+
   long unpinnedBytes() {
     return parts().filter(Part::mayGo).mapToLong(Part::bytes).sum();
   }

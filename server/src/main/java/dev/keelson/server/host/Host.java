@@ -167,8 +167,16 @@ public interface Host {
     return diskIsFull() ? DiskSpace.FULL : DiskSpace.ENOUGH;
   }
 
-  /** An estimate of the stored bytes of a shard. */
+  /** An estimate of the stored bytes of a shard, with replaced versions. */
   long storedBytes(int shard);
+
+  /** What a copy of the shard would take, or more. */
+  default long copyBytes(int shard) {
+    return storedBytes(shard);
+  }
+
+  /** Says whether {@link #copyBytes} is worth reading the disk for. */
+  default void measureCopies(boolean exactly) {}
 
   /**
    * Since the last call, how much the core's thread used of a core or, if more, the node of all.

@@ -333,6 +333,16 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public long copyBytes(int shard) {
+    return disk.copyBytes(shard);
+  }
+
+  @Override
+  public void measureCopies(boolean exactly) {
+    disk.measureCopies(exactly);
+  }
+
+  @Override
   public int cpuPercent() {
     return Math.max(scheduler.mainLoadPercent(), jvm.cpuPercent());
   }

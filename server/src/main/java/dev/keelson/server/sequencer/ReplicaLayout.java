@@ -18,10 +18,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses nodes for replicas and voters: apart by zone first, then evenly by count, and then mixed
- * within a cell of about six nodes. Mixing lets the leader's or a dead node's workstations go to
- * five others instead of two. Its price is that any two dead nodes of a cell stop some shard,
- * unless they share a zone.
+ * Chooses nodes for replicas and voters: apart by zone first, then by preference, then evenly by
+ * count, and then mixed within a cell of about six nodes. Mixing lets the leader's or a dead node's
+ * workstations go to five others instead of two. Its price is that any two dead nodes of a cell
+ * stop some shard, unless they share a zone.
  */
 public final class ReplicaLayout {
 
@@ -31,6 +31,8 @@ public final class ReplicaLayout {
 
   /** The nodes that may be given something. */
   private final List<Node> usable;
+
+  private final IntPredicate isPreferred;
 
   /** Replicas by node, as they will be once the moves under way are done. */
   private final Map<Integer, Integer> load;
@@ -48,6 +50,7 @@ public final class ReplicaLayout {
 
   public ReplicaLayout(Topology topology, IntPredicate isUsable) {
     this.topology = topology;
+    this.isPreferred = _ -> true;
     this.load = new HashMap<>();
     this.shared = new Long2IntOpenHashMap();
     this.zones = topology.nodes().stream().collect(Collectors.toMap(Node::id, Node::zone));
@@ -66,7 +69,8 @@ public final class ReplicaLayout {
     }
   }
 
-  private ReplicaLayout(ReplicaLayout all, IntPredicate isUsable) {
+  private ReplicaLayout(ReplicaLayout all, IntPredicate isUsable, IntPredicate isPreferred) {
+    this.isPreferred = isPreferred;
     topology = all.topology;
     usable = all.usable.stream().filter(node -> isUsable.test(node.id())).toList();
     load = all.load;
@@ -77,7 +81,14 @@ public final class ReplicaLayout {
 
   /** The same layout, in which only some of the usable nodes may be given something. */
   ReplicaLayout among(IntPredicate isUsable) {
-    return new ReplicaLayout(this, isUsable);
+    return new ReplicaLayout(this, isUsable, isPreferred);
+  }
+
+  /**
+   * The same layout, in which some nodes are chosen before others, however many replicas they have.
+   */
+  ReplicaLayout preferring(IntPredicate nodes) {
+    return new ReplicaLayout(this, _ -> true, nodes);
   }
 
   /** Two shards a node let replicas be shared out to within a fifth. */
@@ -170,6 +181,7 @@ public final class ReplicaLayout {
         .filter(node -> !excluded.contains(node))
         .min(
             Comparator.<Integer>comparingLong(node -> zoneMates(node, group))
+                .thenComparing(node -> !isPreferred.test(node))
                 .thenComparingInt(this::loadOf)
                 .thenComparingLong(node -> inOtherCells(node, group))
                 .thenComparingLong(node -> sharedReplicas(node, group)))

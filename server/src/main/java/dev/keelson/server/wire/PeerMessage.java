@@ -427,6 +427,7 @@ public sealed interface PeerMessage {
    * @param unasked absent nodes that may have history which it could get from no other
    * @param lacksThrough the end of its newest hole in the history that a peer may be able to fill,
    *     if the ledger has decisions before that. Otherwise 0
+   * @param pinnedBytes about what a copy needs beside {@code bytes}, for baselines and snapshots
    */
   record ReplicaReport(
       int shard,
@@ -439,7 +440,8 @@ public sealed interface PeerMessage {
       boolean mayWantMore,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean lacksBaseline,
       @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked,
-      @Since(value = FormatVersion.V0_6, droppable = true) long lacksThrough) {}
+      @Since(value = FormatVersion.V0_6, droppable = true) long lacksThrough,
+      @Since(value = FormatVersion.V0_7, droppable = true) long pinnedBytes) {}
 
   /**
    * Asks for a decision while the writes are still being staged. It is made once a majority of each

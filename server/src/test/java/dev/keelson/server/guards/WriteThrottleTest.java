@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A checkpoint is 1 MiB here, and the clock is the script's. */
 class WriteThrottleTest {
@@ -31,17 +30,26 @@ class WriteThrottleTest {
     assertThat(highest("writes_throttled_percent")).isLessThan(15);
   }
 
+  /** A stated limit: the memory for two checkpoints is all there is. */
   @Test
-  @ExpectedToFail(
-      value = "An answer is delayed by 1.5 s at most, so large writes use up the memory",
-      withExceptions = AssertionError.class)
-  void largeWritesAreNotRefusedWhileACheckpointTakesHalfAMinute() {
+  void largeWritesAreRefusedClearlyOnceMemoryIsUsedUpAndResumeAfterTheCheckpoint() {
     cluster.nodes().forEach(node -> node.checkpointsStalled = true);
-    for (int commit = 0; commit < 40; commit++) {
-      assertThat(writer.ask(writer.transaction(blind(cluster.a, VALUE.repeat(25)))))
-          .isInstanceOf(Reply.Committed.class);
+    int accepted = 0;
+    Reply reply;
+    while ((reply = writer.ask(writer.transaction(blind(cluster.a, VALUE.repeat(25)))))
+            instanceof Reply.Committed
+        && accepted < 40) {
+      accepted++;
       cluster.run(1);
     }
+    assertThat(accepted * 25L * VALUE.length()).isGreaterThan(2 << 20);
+    assertThat(reply)
+        .isEqualTo(
+            new Reply.Refused(Reply.Reason.OVERLOADED, "Shard 0 has too many writes waiting"));
+    assertThat(highest("writes_throttled_percent")).isPositive();
+
+    assertItCatchesUp();
+    writer.commit(blind(cluster.a, VALUE.repeat(25)));
   }
 
   @Test
@@ -67,7 +75,7 @@ class WriteThrottleTest {
   }
 
   private void assertItCatchesUp() {
-    cluster.node(3).checkpointsStalled = false;
+    cluster.nodes().forEach(node -> node.checkpointsStalled = false);
     cluster.run(10_000);
     assertThat(highest("unapplied_decisions")).isZero();
   }

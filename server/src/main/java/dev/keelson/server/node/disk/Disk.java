@@ -9,6 +9,7 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.Device;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DiskReserve;
 import dev.keelson.server.node.disk.io.FullDisk;
@@ -24,8 +25,6 @@ import dev.keelson.server.node.disk.wal.WriteAheadLog;
 import dev.keelson.server.wire.WalRecord;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +58,7 @@ public final class Disk implements Closeable {
       Path folder, int node, long database, long limitBytes, HistoryLimits history) {
     /** The log's preallocated files take a modest share of a small limit or disk. */
     private WriteAheadLog.Layout layout() throws IOException {
-      long totalBytes = Math.min(limitBytes, Files.getFileStore(folder).getTotalSpace());
+      long totalBytes = Math.min(limitBytes, new Device(folder).totalBytes());
       int segmentBytes = Math.clamp(Long.highestOneBit(totalBytes / 32), 64 << 10, 16 << 20);
       return new WriteAheadLog.Layout(
           segmentBytes, Math.clamp(totalBytes / 8 / segmentBytes, 0, 32));
@@ -77,7 +76,7 @@ public final class Disk implements Closeable {
 
   private final Settings settings;
   private final DataFolder folder;
-  private final FileStore device;
+  private final Device device;
   private final ObjectStore store;
   private final HistoryFolder history;
   private final DiskReserve reserve;
@@ -113,7 +112,7 @@ public final class Disk implements Closeable {
     this.settings = settings;
     this.folder = folder;
     this.store = store;
-    device = Files.getFileStore(folder.path());
+    device = new Device(folder.path());
     history =
         new HistoryFolder(
             folder.history(),
@@ -242,6 +241,14 @@ public final class Disk implements Closeable {
     return store.bytes(shard);
   }
 
+  public long copyBytes(int shard) {
+    return store.copyBytes(shard);
+  }
+
+  public void measureCopies(boolean exactly) {
+    store.measureCopies(exactly);
+  }
+
   /** Ties the folder to the database that the node has joined, or halts if it has another. */
   public void joined(long database) {
     joinedDatabase = database;
@@ -359,8 +366,8 @@ public final class Disk implements Closeable {
             + historyBytes;
     return Space.of(
         used,
-        device.getUsableSpace(),
-        device.getTotalSpace(),
+        device.usableBytes(),
+        device.totalBytes(),
         settings.limitBytes(),
         store.largestTableBytes(),
         reserveFileBytes,
@@ -408,7 +415,7 @@ public final class Disk implements Closeable {
         Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history(), folder.log()))
             - reserve.bytes();
     long inFolder = totalBytes() - strayBytes;
-    long freeBytes = now.freeBytes() - Space.leastReserve(device.getTotalSpace());
+    long freeBytes = now.freeBytes() - Space.leastReserve(device.totalBytes());
     long capacityBytes = Math.min(inFolder, freeBytes + ownBytesBefore);
     if (capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
       lostCapacity.onMeasured(capacityBytes, store.liveBytes());
@@ -421,7 +428,7 @@ public final class Disk implements Closeable {
   }
 
   private long totalBytes() throws IOException {
-    return Math.min(settings.limitBytes(), device.getTotalSpace());
+    return Math.min(settings.limitBytes(), device.totalBytes());
   }
 
   /** In turn with {@link #review}, which must not see the file at two sizes. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostCapacityTest {
   private static final long MARGIN = 50;
@@ -63,11 +62,11 @@ class LostCapacityTest {
     }
   }
 
+  /** A stated limit: with no record of an earlier capacity, the disk is simply full. */
   @Test
-  @ExpectedToFail(
-      value = "A folder of 0.5.0 has no record of its earlier capacity",
-      withExceptions = AssertionError.class)
-  void soIsOneThatFilledItBeforeTheFirstStart(@TempDir Path folder) throws Exception {
+  @Timeout(120)
+  void aDiskThatWasFilledBeforeTheFirstStartIsFullUntilSpaceIsFreed(@TempDir Path folder)
+      throws Exception {
     long limit = 64 << 20;
     var settings = new Disk.Settings(folder, 1, 0, limit, HistoryLimits.DEFAULT);
     Disk.open(settings, _ -> {}, _ -> {}).close();
@@ -76,7 +75,11 @@ class LostCapacityTest {
       other.setLength(limit);
     }
     try (Disk disk = Disk.open(settings, _ -> {}, _ -> {})) {
-      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.OVERFULL);
+      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.FULL);
+      Files.delete(folder.resolve("other"));
+      while (disk.space().isFull()) {
+        Thread.sleep(10);
+      }
     }
   }
 

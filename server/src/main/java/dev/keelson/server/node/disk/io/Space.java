@@ -2,7 +2,6 @@ package dev.keelson.server.node.disk.io;
 
 import dev.keelson.server.host.DiskSpace;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,9 +120,9 @@ public record Space(
   }
 
   /** What a folder takes, unfinished files included, and could take. Only others can lessen it. */
-  public static long leftByOthers(Path folder, FileStore disk) throws IOException {
+  public static long leftByOthers(Path folder, Device disk) throws IOException {
     long before = sizeOf(folder, Set.of());
-    long free = disk.getUsableSpace();
+    long free = disk.usableBytes();
     return Math.max(before, sizeOf(folder, Set.of())) + free;
   }
 

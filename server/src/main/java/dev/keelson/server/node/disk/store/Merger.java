@@ -83,6 +83,9 @@ final class Merger {
   /** The free room for which clearing a short disk waits, or 0. */
   private volatile long awaitedBytes;
 
+  /** Whether idle time goes into measuring what tallies have guessed. */
+  volatile boolean measuresCopies;
+
   private final Deque<Reason> turns = new ArrayDeque<>(List.of(Reason.values()));
 
   /**
@@ -269,7 +272,7 @@ final class Merger {
 
   private boolean merge(Space space, boolean owesTallies) throws IOException, InterruptedException {
     Plan plan = plan(space);
-    if (plan.merges.isEmpty() && reclaiming && hasGuesses()) {
+    if (plan.merges.isEmpty() && (reclaiming || measuresCopies) && hasGuesses()) {
       tally(tiers.guessed(), TALLY_WORK_PER_STEP, true);
       plan = plan(space);
     }
@@ -281,7 +284,7 @@ final class Merger {
       if (space.isShort() && !reclaiming) {
         awaitedBytes = isRecordStale ? ANY_MORE : plan.awaitedBytes;
       }
-      return reclaiming || owesTallies;
+      return reclaiming || owesTallies || (measuresCopies && hasGuesses());
     }
     lag = plan.lag;
     List<List<Place>> made;

@@ -334,6 +334,16 @@ public final class ObjectStore implements Closeable {
     return manifest.bytes(shard);
   }
 
+  /** No less than a copy of a shard takes. */
+  public long copyBytes(int shard) {
+    return Math.max(0, manifest.bytes(shard) - catalog.tiers.outdatedBytes(shard));
+  }
+
+  /** Makes {@link #copyBytes} exact in time, at a read for each block that is partly replaced. */
+  public void measureCopies(boolean exactly) {
+    merger.measuresCopies = exactly;
+  }
+
   public List<Measure> counters() {
     return List.of(
         HostCounter.STORE_CHECKPOINTED_BYTES.of(checkpointedBytes.get()),

@@ -68,6 +68,9 @@ final class Tier {
     /** What the newest version of each object took at the last tally. */
     long liveBytes;
 
+    /** How much of its runs is known to be replaced versions. It never errs on the high side. */
+    long outdatedBytes;
+
     Extent(long number) {
       this.number = number;
     }

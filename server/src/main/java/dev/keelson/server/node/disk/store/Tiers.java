@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk.store;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.server.node.disk.store.Tier.Extent;
 import dev.keelson.server.node.disk.store.Tier.Layer;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -62,6 +64,10 @@ final class Tiers {
   private final SequencedSet<Extent> guessed = new LinkedHashSet<>();
 
   private final Set<Extent> onlyDeletions = new LinkedHashSet<>();
+
+  /** By shard, the sum of {@link Extent#outdatedBytes}. */
+  private final Map<Integer, Long> outdatedBytes = new ConcurrentHashMap<>();
+
   private final TableUsage usage;
   private long lastSerial;
   private long bytes;
@@ -83,6 +89,11 @@ final class Tiers {
   /** What the newest version of each object takes, as last tallied. */
   long liveBytes() {
     return liveBytes;
+  }
+
+  /** What a copy of a shard is sure to leave out of its runs. Any thread may ask. */
+  long outdatedBytes(int shard) {
+    return outdatedBytes.getOrDefault(shard, 0L);
   }
 
   /** What only snapshots need, from those with these sequences on, by shard. */
@@ -163,6 +174,8 @@ final class Tiers {
     old.forEach(run -> count(tier, run, -1));
     made.forEach(run -> count(tier, run, 1));
     Extent extent = tier.extent;
+    long droppedBytes = Math.max(0, Run.bytesOf(old) - Run.bytesOf(made));
+    setOutdatedBytes(extent, Math.max(0, extent.outdatedBytes - droppedBytes));
     if (tier.runs.isEmpty()) {
       setReplacedBytes(tier, 0);
       tier.layer.tiers.remove(extent);
@@ -235,6 +248,7 @@ final class Tiers {
     }
     liveBytes += live - extent.liveBytes;
     extent.liveBytes = live;
+    setOutdatedBytes(extent, Math.max(extent.outdatedBytes, tally.surelyHiddenBytes()));
     if (tally.guesses() > 0) {
       guessed.add(extent);
     }
@@ -304,6 +318,12 @@ final class Tiers {
     }
   }
 
+  private void setOutdatedBytes(Extent extent, long now) {
+    outdatedBytes.merge(
+        Ids.shard(Run.firstIdOf(extent.number)), now - extent.outdatedBytes, Long::sum);
+    extent.outdatedBytes = now;
+  }
+
   private static void setReplacedBytes(Tier tier, long replacedBytes) {
     tier.layer.replacedBytes += replacedBytes - tier.replacedBytes;
     tier.replacedBytes = replacedBytes;
@@ -334,6 +354,7 @@ final class Tiers {
 
   private void forget(Extent extent) {
     extents.remove(extent.number);
+    setOutdatedBytes(extent, 0);
     liveBytes -= extent.liveBytes;
     List.of(stale, veryStale, guessed, onlyDeletions).forEach(set -> set.remove(extent));
   }

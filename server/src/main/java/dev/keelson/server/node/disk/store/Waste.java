@@ -32,9 +32,10 @@ final class Waste {
    * An extent's tiers, newest first.
    *
    * @param guesses how many blocks were not measured, and should be
+   * @param surelyHiddenBytes what a copy of the extent would not take, with no guess in it
    * @param work what it cost, in the unit of {@link #workFor}
    */
-  record Tally(List<TierTally> tiers, int guesses, long work) {}
+  record Tally(List<TierTally> tiers, int guesses, long surelyHiddenBytes, long work) {}
 
   /** For each page, the slots that the runs so far have: in all tiers, and in each. */
   private final long[] found = new long[Run.EXTENT_PAGES];
@@ -44,6 +45,9 @@ final class Waste {
   /** By slot, what the objects of the block under way take, if they were measured. */
   private final int[] sizes = new int[Ids.SLOTS];
 
+  /** Of the tally under way: whole blocks that are hidden, and objects that were measured. */
+  private long surelyHidden;
+
   /** What it costs to tally a run, in blocks of an index. */
   static long workFor(Run run) {
     return (long) WORK_PER_READ + run.place().blocks();
@@ -52,12 +56,13 @@ final class Waste {
   Tally tally(List<List<Run>> tiers, boolean measures) {
     Run top = tiers.getFirst().getFirst();
     if (tiers.size() == 1 && tiers.getFirst().size() == 1 && top.place().kind() != Kind.FORMAT_3) {
-      return new Tally(List.of(new TierTally(new long[1], 0)), 0, WORK_PER_READ);
+      return new Tally(List.of(new TierTally(new long[1], 0)), 0, 0, WORK_PER_READ);
     }
     long[][] hidden = new long[tiers.size()][];
     long[] replaced = new long[tiers.size()];
     int partlyHidden = 0;
     long work = 0;
+    surelyHidden = 0;
     Arrays.fill(found, 0);
     for (int tier = 0; tier < tiers.size(); tier++) {
       if (tier == foundInTier.size()) {
@@ -81,8 +86,8 @@ final class Waste {
       tallies.add(new TierTally(hidden[tier], replaced[tier]));
     }
     return measures
-        ? new Tally(tallies, 0, work + (long) WORK_PER_READ * partlyHidden)
-        : new Tally(tallies, partlyHidden, work);
+        ? new Tally(tallies, 0, surelyHidden, work + (long) WORK_PER_READ * partlyHidden)
+        : new Tally(tallies, partlyHidden, surelyHidden, work);
   }
 
   /**
@@ -122,6 +127,8 @@ final class Waste {
             isMeasured ? sizeOf(slots) : blockBytes * Long.bitCount(slots) / objects;
       }
       partlyHidden += isPartlyHidden ? 1 : 0;
+      long hidden = mask & found[page];
+      surelyHidden += hidden == mask ? index.length(block) : isMeasured ? sizeOf(hidden) : 0;
       found[page] |= mask;
       foundInOwn[page] |= mask;
     }

@@ -6,10 +6,13 @@ import static dev.keelson.server.node.disk.store.ShortOfRoom.Change.SYNC_FOLDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.node.disk.io.Device;
+import dev.keelson.server.node.disk.io.DirectIo;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +37,16 @@ class FullFolderTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  /** This file system knows no mount point either. */
+  @Test
+  void aFileOpensWhereTheMountPointIsUnknown(@TempDir Path chroot) throws Exception {
+    Path file = new ShortOfRoom().wrap(Files.createFile(chroot.resolve("log")));
+    try (FileChannel channel = DirectIo.open(file)) {
+      assertThat(channel.write(DirectIo.buffer(DirectIo.BLOCK_BYTES))).isPositive();
+    }
+    assertThat(new Device(file.getParent()).totalBytes()).isPositive();
   }
 
   @Test

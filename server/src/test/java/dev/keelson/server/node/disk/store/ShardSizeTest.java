@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica moves only to a node with room for its reported size, so that must be a copy's. */
 class ShardSizeTest {
@@ -43,16 +42,15 @@ class ShardSizeTest {
   void aNewShardHasTheSizeOfItsObjects() throws Exception {
     writeAndMerge(1, 1);
 
-    assertThat(store.bytes(0)).isCloseTo(LIVE_BYTES, withinPercentage(10));
+    assertThat(store.copyBytes(0)).isCloseTo(LIVE_BYTES, withinPercentage(10));
   }
 
   @Test
-  @ExpectedToFail(value = "Replaced versions count", withExceptions = AssertionError.class)
   void anEditedShardHasTheSizeOfItsObjects() throws Exception {
     writeAndMerge(1, 1);
     writeAndMerge(2, 2);
 
-    assertThat(store.bytes(0)).isCloseTo(LIVE_BYTES, withinPercentage(10));
+    assertThat(store.copyBytes(0)).isCloseTo(LIVE_BYTES, withinPercentage(10));
   }
 
   /** A size that is too small would send the replica to a node that it then fills. */
@@ -76,7 +74,40 @@ class ShardSizeTest {
           }
         });
 
-    assertThat(store.bytes(0)).isGreaterThanOrEqualTo((long) OBJECTS * drawing.length);
+    assertThat(store.copyBytes(0)).isGreaterThanOrEqualTo((long) OBJECTS * drawing.length);
+    measure();
+    assertThat(store.copyBytes(0)).isGreaterThanOrEqualTo((long) OBJECTS * drawing.length);
+  }
+
+  /** Snapshots keep the replaced versions, which share their blocks with live ones. */
+  @Test
+  void smallObjectsThatWereEditedAtRandomAreMeasuredOnRequest() throws Exception {
+    byte[] value = new byte[400];
+    long liveBytes = 6400L * value.length;
+    for (int commit = 1; commit <= 12; commit++) {
+      int number = commit;
+      storeAndMerge(
+          table -> {
+            for (long id = 64; id < 64 + 6400; id++) {
+              if (number == 1 || random.nextInt(4) == 0) {
+                table.visit(id, number, value, 0, value.length);
+              }
+            }
+          });
+      StoreSnapshot kept = store.snapshot();
+      if (commit % 3 != 0) {
+        kept.release();
+      }
+      assertThat(store.copyBytes(0)).isGreaterThanOrEqualTo(liveBytes);
+    }
+    assertThat(store.bytes(0)).isGreaterThan(2 * liveBytes);
+    measure();
+    assertThat(store.copyBytes(0)).isBetween(liveBytes, liveBytes * 11 / 10);
+  }
+
+  private void measure() throws Exception {
+    store.measureCopies(true);
+    while (store.merge(() -> ROOMY.forMerging(0, 0, false))) {}
   }
 
   private void writeAndMerge(long commit, int pageStep) throws Exception {
