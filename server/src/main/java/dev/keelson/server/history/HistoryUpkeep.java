@@ -146,9 +146,7 @@ public final class HistoryUpkeep {
     if (kept().baselines().isEmpty() && kept().holds().isEmpty()) {
       return 0;
     }
-    return retention.pinnedFileBytes(history.shard(shard))
-        + context.host().storedBytes(shard)
-        - context.host().copyBytes(shard);
+    return retention.pinnedFileBytes(history.shard(shard)) + context.host().replacedBytes(shard);
   }
 
   /** Whether the other nodes have history that this one should have too. */

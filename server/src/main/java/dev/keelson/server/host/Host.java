@@ -175,6 +175,11 @@ public interface Host {
     return storedBytes(shard);
   }
 
+  /** About what the store holds of a shard's replaced versions, as for baselines. */
+  default long replacedBytes(int shard) {
+    return Math.max(0, storedBytes(shard) - copyBytes(shard));
+  }
+
   /** Says whether {@link #copyBytes} is worth reading the disk for. */
   default void measureCopies(boolean exactly) {}
 

@@ -83,6 +83,18 @@ public final class Disk {
         .reduce(0, Math::max);
   }
 
+  /** How much larger a shard is in any snapshot of the store that the history holds. */
+  long replacedBytes(int shard) {
+    long liveBytes = bytesOf(shard(objects, shard));
+    return keptStoreSnapshots.values().stream()
+        .filter(each -> !each.released)
+        .mapToLong(
+            each ->
+                each.bytesByShard.computeIfAbsent(shard, _ -> bytesOf(shard(each.objects, shard)))
+                    - liveBytes)
+        .reduce(0, Math::max);
+  }
+
   private static long bytesOf(Map<Long, Version> objects) {
     return objects.values().stream().mapToLong(version -> version.bytes().length).sum();
   }
@@ -241,6 +253,7 @@ public final class Disk {
   private static final class StoreSnapshot implements StoredObjects {
     private final NavigableMap<Long, Version> objects;
     private final boolean warm;
+    private final Map<Integer, Long> bytesByShard = new TreeMap<>();
     private boolean released;
 
     StoreSnapshot(NavigableMap<Long, Version> objects, boolean warm) {
