@@ -35,10 +35,8 @@ class WriteThrottleTest {
   void largeWritesAreRefusedClearlyOnceMemoryIsUsedUpAndResumeAfterTheCheckpoint() {
     cluster.nodes().forEach(node -> node.checkpointsStalled = true);
     int accepted = 0;
-    Reply reply;
-    while ((reply = writer.ask(writer.transaction(blind(cluster.a, VALUE.repeat(25)))))
-            instanceof Reply.Committed
-        && accepted < 40) {
+    Reply reply = writeLarge();
+    for (; reply instanceof Reply.Committed && accepted < 40; reply = writeLarge()) {
       accepted++;
       cluster.run(1);
     }
@@ -49,7 +47,11 @@ class WriteThrottleTest {
     assertThat(highest("writes_throttled_percent")).isPositive();
 
     assertItCatchesUp();
-    writer.commit(blind(cluster.a, VALUE.repeat(25)));
+    assertThat(writeLarge()).isInstanceOf(Reply.Committed.class);
+  }
+
+  private Reply writeLarge() {
+    return writer.ask(writer.transaction(blind(cluster.a, VALUE.repeat(25))));
   }
 
   @Test
