@@ -112,7 +112,8 @@ class ArchitectureTest {
 
   @Test
   void theInternalsOfObjectsKnowOnlyTheValuesOfItsApi() {
-    String values = "Document|Handle|Ref|WrongTypeException|Fallback|MayBeAbsent|StoredAs";
+    String values =
+        "Document|Handle|Ref|WrongTypeException|StaleValueException|Fallback|MayBeAbsent|StoredAs";
     noClasses()
         .that()
         .resideInAPackage("dev.keelson.objects.internal..")

@@ -11,6 +11,7 @@ import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
 import dev.keelson.objects.internal.codec.RoundTrip;
 import dev.keelson.objects.internal.codec.Written;
+import dev.keelson.objects.internal.merge.FieldPuts;
 import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.objects.internal.structures.TypedForms;
 import dev.keelson.protocol.Limits;
@@ -70,6 +71,11 @@ public final class Documents {
     return new Sum(ref(id).id());
   }
 
+  /** Like {@link ObjectTransaction#setRoot}. */
+  public static void setRoot(ObjectTransaction tx, String name, Handle target) {
+    tx.setRoot(name, target);
+  }
+
   /** Like {@link ObjectTransaction#createSet}. */
   public static RefSet<Document> createSet(ObjectTransaction tx) {
     return set(tx.creator().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
@@ -88,7 +94,7 @@ public final class Documents {
   }
 
   /**
-   * Like {@link ObjectTransaction#put}.
+   * Like {@link ObjectTransaction#put(Ref, Object)}.
    *
    * @param asRead what the program gives if it reads the stored fields and writes them unchanged
    * @throws WrongTypeException if that is not what is stored, or the value omits a stored field or
@@ -102,12 +108,32 @@ public final class Documents {
         stored -> refuse(RoundTrip.firstChangeOfShape(readWhole(stored, asRead), value)));
   }
 
+  /**
+   * Like {@link ObjectTransaction#put(Ref, Object, Object)}. Both values leave out the fields that
+   * are absent. See the other {@code put} for {@code asRead}.
+   */
+  public static void put(
+      ObjectTransaction tx, Ref<?> ref, ObjectNode asRead, Document from, Document to) {
+    Document before = Document.decode(encode(from));
+    Document after = Document.decode(encode(to));
+    tx.putFields(
+        ref,
+        stored -> {
+          Document present = readWhole(stored, asRead);
+          refuse(RoundTrip.firstChangeOfShape(before, after));
+          return encode(FieldPuts.ofDocument(ref.id(), before, after, present));
+        });
+  }
+
   /** Like {@link ObjectTransaction#forcePut}. */
   public static void forcePut(ObjectTransaction tx, Ref<?> ref, Document value) {
     replace(tx, ref, value, stored -> {});
   }
 
-  /** Like {@link ObjectTransaction#delete}. See {@link #put} for {@code asRead}. */
+  /**
+   * Like {@link ObjectTransaction#delete}. See {@link #put(ObjectTransaction, Ref, ObjectNode,
+   * Document)} for {@code asRead}.
+   */
   public static void delete(ObjectTransaction tx, Ref<?> ref, ObjectNode asRead) {
     remove(tx, ref, stored -> readWhole(stored, asRead));
   }
