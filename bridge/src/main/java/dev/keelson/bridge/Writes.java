@@ -50,7 +50,13 @@ final class Writes {
   private static void change(ObjectTransaction tx, ProgramCall call) {
     switch (call.op()) {
       case "put" -> {
-        if (call.flag("force")) {
+        if (call.has("from")) {
+          if (call.flag("force")) {
+            throw new IllegalArgumentException("A put takes \"from\" or \"force\", and not both");
+          }
+          Document from = new Document(call.text("type"), call.fields("from"));
+          Documents.put(tx, call.ref("object"), call.fields("asRead"), from, call.document());
+        } else if (call.flag("force")) {
           Documents.forcePut(tx, call.ref("object"), call.document());
         } else {
           Documents.put(tx, call.ref("object"), call.fields("asRead"), call.document());
@@ -63,7 +69,7 @@ final class Writes {
           Documents.delete(tx, call.ref("object"), call.fields("asRead"));
         }
       }
-      case "rootPut" -> tx.raw().setRoot(call.text("name"), call.ref("object").id());
+      case "rootPut" -> Documents.setRoot(tx, call.text("name"), call.ref("object"));
       case "rootRemove" -> tx.raw().removeRoot(call.text("name"));
       case "message" -> tx.setMessage(call.text("text"));
       case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));

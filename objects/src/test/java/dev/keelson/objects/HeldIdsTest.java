@@ -2,7 +2,6 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, an id that the program holds reaches no other object, and look-ups still work. */
 class HeldIdsTest {
@@ -215,16 +213,12 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the session knows that the id is lost, and transactions check no references",
-      withExceptions = AssertionError.class)
   void aLostIdIsNotStoredByATransactionAfterTheSave() {
     Ref<Hanger> held = hangAndRedo();
     session.save();
 
-    if (catchThrowable(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held))))) == null) {
-      assertThat(bob.<Boolean>read(view -> view.find(held).isPresent())).isTrue();
-    }
+    assertThatThrownBy(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held)))))
+        .isInstanceOf(NoSuchObjectException.class);
   }
 
   private void assertRedoIsRefused() {
