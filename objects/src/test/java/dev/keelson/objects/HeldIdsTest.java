@@ -87,16 +87,35 @@ class HeldIdsTest {
   }
 
   @Test
-  void aLostIdPicksNoHangerAndRemovesNone() {
+  void aLostIdPicksNoHangerAndItsRemovalFromASetIsRefused() {
     Ref<Hanger> held = hangAndRedo();
-    session.write(
-        "use",
-        tx -> {
-          assertThat(tx.get(plan).hangers).doesNotContain(held);
-          set.remove(tx, held);
-        });
+    session.write("use", tx -> assertThat(tx.get(plan).hangers).doesNotContain(held));
+
+    assertThatThrownBy(() -> session.write("remove", tx -> set.remove(tx, held)))
+        .hasMessageContaining("tx.keyed(key).create");
+    assertThatThrownBy(() -> session.save(tx -> set.remove(tx, held)))
+        .hasMessageContaining("tx.keyed(key).create");
     session.save();
     assertThat(bob.<Long>read(view -> set.stream(view).count())).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A comparison of references leaves no trace",
+      withExceptions = AssertionError.class)
+  void aRemovalFromAListAfterTheRedoIsMadeOrRefused() {
+    Ref<Hanger> held = hangAndRedo();
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                session.save(
+                    tx ->
+                        tx.modify(
+                            plan,
+                            old ->
+                                new Plan(
+                                    old.hangers.stream().filter(h -> !h.equals(held)).toList()))));
+    assertThat(refusal != null || saved().size() == 1).isTrue();
   }
 
   @Test
@@ -215,16 +234,12 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the session knows that the id is lost, and transactions check no references",
-      withExceptions = AssertionError.class)
   void aLostIdIsNotStoredByATransactionAfterTheSave() {
     Ref<Hanger> held = hangAndRedo();
     session.save();
 
-    if (catchThrowable(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held))))) == null) {
-      assertThat(bob.<Boolean>read(view -> view.find(held).isPresent())).isTrue();
-    }
+    assertThatThrownBy(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held)))))
+        .isInstanceOf(NoSuchObjectException.class);
   }
 
   private void assertRedoIsRefused() {
