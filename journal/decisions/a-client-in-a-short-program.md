@@ -30,6 +30,7 @@ A full heap can end a task midway, so recurring jobs are driven from their state
 ## Files
 
 The JDK opens its time zone database when a log line is first dated. If that fails, time zones are broken for the whole program. The client now loads them when it connects. Dropping warnings would have hidden the shortage, and would not help a program that logs for itself.
+An independent model tester then broke `java.security` in the same way, by a first `connect` during the shortage. `connect` now first opens a plain file, and is refused if it cannot.
 
 ## A full heap, and garbage
 

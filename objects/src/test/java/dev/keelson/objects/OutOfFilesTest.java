@@ -2,6 +2,8 @@ package dev.keelson.objects;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.platform.SocketPlatform;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +23,31 @@ class OutOfFilesTest {
   @Test
   void aWarningMeanwhileBreaksNoTimeZone(@TempDir Path folder) throws Exception {
     Programs.run(System.getProperty("java.home"), Workstation.class.getName(), "warn", folder);
+  }
+
+  @Test
+  void aFirstConnectionMeanwhileIsRefusedAndALaterOneWorks(@TempDir Path folder) throws Exception {
+    Programs.run(System.getProperty("java.home"), Newcomer.class.getName(), "connect", folder);
+  }
+
+  public static final class Newcomer {
+    public static void main(String[] args) throws Exception {
+      ClientOptions options = ClientOptions.of(args[1]);
+      // They are in a folder here, and in an open jar elsewhere.
+      for (String name : List.of("SocketPlatform", "SocketLink", "Watchdog", "ParkedCallers")) {
+        String type = SocketPlatform.class.getPackageName() + "." + name;
+        Class.forName(type, !name.equals("SocketPlatform"), Newcomer.class.getClassLoader());
+      }
+      List<FileInputStream> files = Workstation.takeAllDescriptors();
+      try {
+        throw new AssertionError("It opened " + new SocketPlatform(options));
+      } catch (UnavailableException expected) {
+        for (FileInputStream file : files) {
+          file.close();
+        }
+      }
+      Database.connect(options).write(tx -> tx.create(new byte[1]));
+    }
   }
 
   public static final class Workstation {

@@ -5,6 +5,8 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.SiteAddress;
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * on platform threads, which the application cannot starve.
  */
 public final class SocketPlatform implements Platform {
-  private static final SecureRandom SEEDS = new SecureRandom();
   private static final Watchdog WATCHDOG = new Watchdog();
 
   /** On virtual threads, a few listeners that compute would starve the others and the timers. */
@@ -30,11 +31,12 @@ public final class SocketPlatform implements Platform {
   private final ParkedCallers waiters = new ParkedCallers();
 
   /** Sets this client apart from one in another process that started at the same instant. */
-  private final long salt = SEEDS.nextLong();
+  private final long salt;
 
   public SocketPlatform(ClientOptions options) {
     options.addresses().forEach(SocketLink::parse);
     prepareForShortageOfFiles();
+    salt = new SecureRandom().nextLong();
     Path folder = options.credentials();
     try {
       tls = folder == null ? null : new ClientTls(folder, options.addresses(), options.rehearsal());
@@ -138,15 +140,20 @@ public final class SocketPlatform implements Platform {
   }
 
   /**
-   * The JDK opens files when it first closes a socket, and when it first dates a log message. If no
-   * descriptor is free just then, sockets or time zones stay broken for the whole program.
+   * The JDK opens files when it first closes a socket, dates a log message or makes a seed. If no
+   * descriptor is free just then, that part stays broken for the whole program.
    */
   private static void prepareForShortageOfFiles() {
+    File ofTheJdk = new File(System.getProperty("java.home"), "lib/modules");
     try {
+      if (ofTheJdk.canRead()) {
+        new FileInputStream(ofTheJdk).close(); // This fails without breaking a class.
+      }
       SocketChannel.open().close();
       var unused = ZoneId.systemDefault().getRules();
     } catch (IOException e) {
-      throw new UnavailableException("This program cannot open a socket: " + e.getMessage());
+      throw new UnavailableException(
+          "This program cannot open a file or socket: " + e.getMessage());
     }
   }
 
