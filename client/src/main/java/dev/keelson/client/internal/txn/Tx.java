@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +76,7 @@ public sealed class Tx extends Attempt
   private final Transactions shared;
   private final TxLock lock = new TxLock(viewLock);
   private final PartialReads partialReads = new PartialReads(this, lock, writes);
+  private final CommittedValues committed = new Committed();
   private final WriteProtection protection;
   private final TableHook tableHook;
 
@@ -91,7 +91,6 @@ public sealed class Tx extends Attempt
   private NodeStatus.@Nullable Releases releases;
   String message = "";
   private boolean over;
-  private @Nullable BiConsumer<Long, Need> readListener;
 
   /**
    * Begins where the cache stands.
@@ -106,7 +105,6 @@ public sealed class Tx extends Attempt
     this.refreshed = start != Start.STALE;
     this.refreshedNanos = beganNanos;
     readSet = new ReadSet(reads, explainsConflicts ? cache.spares.takeSeenVersions() : null);
-    CommittedValues committed = new Committed();
     protection = new WriteProtection(shared.guard, this, writes, committed);
     tableHook = new TableHook(this, lock, writes, committed);
   }
@@ -144,19 +142,6 @@ public sealed class Tx extends Attempt
     } catch (Error e) {
       lock.poisonedBy = e;
       throw e;
-    }
-    if (readListener != null) {
-      readListener.accept(id, need);
-    }
-  }
-
-  /** Runs a body, and tells of each object that it locates, while that is at the cursor. */
-  public void followReads(BiConsumer<Long, Need> listener, Runnable body) {
-    readListener = listener;
-    try {
-      body.run();
-    } finally {
-      readListener = null;
     }
   }
 
@@ -542,6 +527,23 @@ public sealed class Tx extends Attempt
               return Optional.ofNullable(at.exists() ? at.copyOfValue() : null);
             })
         .orElse(null);
+  }
+
+  /** Like {@link #replacedValue} for any object, and without reading it. */
+  byte @Nullable [] inspectValue(long id) {
+    return deferred.find(id) instanceof Write write ? write.value() : committed.inspect(id);
+  }
+
+  /** Whether a write that it sees, and that has no commit number yet, is of this object. */
+  boolean hasUncommittedWrite(long id) {
+    return writes.ids().contains(id) || deferred.find(id) != null;
+  }
+
+  /** The objects whose values its body may have been given. */
+  PageMasks objectsSeen() {
+    PageMasks seen = new PageMasks();
+    seen.addAll(allReads());
+    return seen;
   }
 
   /** The additions to sums and sets that have not been made yet. They are then the caller's. */
