@@ -166,7 +166,9 @@ class BenchTest {
         .toIterable()
         .contains("keeps_up", "no_backlog", "read_p50_round_trips", "abnormal_seconds");
     assertThat(result.at("/phases/read/mean/read_index/ms").asDouble()).isPositive();
-    assertThat(result.at("/phases/hot_write/mean/commit/times").asDouble()).isEqualTo(1);
+    assertThat(result.at("/phases/hot_write/mean/commit/ms").asDouble()).isPositive();
+    // An answer that comes before its thread waits for it counts as no wait.
+    assertThat(result.at("/phases/hot_write/mean/commit/times").asDouble()).isLessThanOrEqualTo(1);
     assertThat(result.at("/phases/read/mean/commit/times").asDouble(-1)).isZero();
   }
 
