@@ -42,6 +42,7 @@ So once a colleague has changed a shown object, each later plain `put` of it ask
 - **A put whose body never read the object is not redone over a change,** even if the session never showed it. Its value came from somewhere else. One that read it, and whose object had never been shown, is redone as before.
 - **Nor is a put redone over an earlier edit's new result.** It would have put back what that edit had computed from the old data.
 - **The result of `update` counts as shown,** since a tool may fill a dialog from it. A mere reference does not, or two edits that each add a part to a list could not be redone.
+- **So do a display that throws, `valueIn`, and the values given to `resolve`.** An independent model tester lost a change through each. The bytes of `Edit.value` still do not count.
 - **A deletion goes by the first display too,** but a redo accepts it: it stores no old value.
 - **No new format.** A file lists an object that was shown in several versions twice, with the first one last. Release 0.6.0 takes the last entry, and a file of 0.6.0 has only its last display, which then counts as the first.
 
@@ -52,3 +53,5 @@ I first kept only the first version and one bit for "shown in others too", and m
 ## What is left
 
 The library cannot check a value from outside the session, one that a `modify` takes from elsewhere, or a plain `put` that undoes the session's own later edit.
+
+The second is a loss against 0.6.0, as that tester showed: `modify(ref, pipe -> pipe.withBore(110))` over a bore that was changed and never displayed used to clash, and now overwrites it. Keeping the rule of the last display for `modify` would close that, at the price of a clash for each `modify` beside an undisplayed change. It has not been tried.

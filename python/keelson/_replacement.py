@@ -43,18 +43,25 @@ class Original(Reading):
         """Takes out the defaults that nobody stored, or refuses to drop unknown fields."""
         if isinstance(successor, Fields):
             check_unknown_fields(successor, self._seen, lambda: self.origin)
+            keep_nested_blanks(successor)
         self._take_stored_form(successor)
 
     def fit_change(self, before: dict[str, Json], after: dict[str, Json]) -> None:
         """The same for a value that was read earlier, and the one that was made from it."""
         if isinstance(before, Fields) and isinstance(after, Fields):
             check_unknown_fields(after, before, lambda: self.origin)
-        self._take_stored_form(before)
-        self._take_stored_form(after)
+            keep_nested_blanks(before)
+            keep_nested_blanks(after)
+            for key in (before.keys() & before.codec.keys) - self._whole.keys():
+                if before.codec.default_may_vary(key):  # The reading got it from a factory.
+                    given = content(before.pop(key))
+                    if key in after and content(after[key]) == given:
+                        del after[key]
+        for each in (before, after):
+            self._take_stored_form(each)
 
     def _take_stored_form(self, successor: dict[str, Json]) -> None:
         if isinstance(successor, Fields):
-            keep_nested_blanks(successor)
             keep_own_blanks(successor, self._whole)
             _keep_pairs([successor], [self._seen])
         # In the stored order, which keeps the difference that travels to other caches small.

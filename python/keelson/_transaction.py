@@ -20,6 +20,7 @@ from ._values import Document
 K = TypeVar("K")
 T = TypeVar("T")
 
+_NOT_GIVEN: Any = object()
 _BATCH_OBJECTS = 20_000
 _NEW_OBJECTS_A_CALL = 1000
 _CHECKED_A_CALL = 32
@@ -167,7 +168,7 @@ class Transaction(View):
                 raise
         return [self._created(target, id, it) for id, (_, it) in zip(ids, written, strict=True)]
 
-    def put(self, ref: Ref[T], value: T, to: T | None = None, *, force: bool = False) -> None:
+    def put(self, ref: Ref[T], value: T, to: T = _NOT_GIVEN, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.
 
         Raises `WrongTypeError` if the class does not read the stored object whole. With `force`,
@@ -176,7 +177,7 @@ class Transaction(View):
         `put(ref, value, to)` is for a value that was read earlier. It writes only the fields in
         which `to` differs from it, and raises `StaleValueError` if one of those has changed since.
         """
-        if to is not None:
+        if to is not _NOT_GIVEN:
             if force:
                 raise ValueError("A put takes `to` or `force`, and not both")
             self._put_fields(ref, value, to)

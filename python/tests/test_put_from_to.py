@@ -1,5 +1,6 @@
 import unittest
-from dataclasses import dataclass, make_dataclass, replace
+from dataclasses import dataclass, field, make_dataclass, replace
+from uuid import UUID, uuid4
 
 import keelson
 from keelson import Ref
@@ -69,3 +70,23 @@ class PutFromToTest(unittest.TestCase):
         self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
         self.db.write(lambda tx: tx.put(document, old, new))
         self.assertEqual(self.value(), Span(2, 7))
+
+    def test_none_is_no_value_to_put(self):
+        self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
+        with self.assertRaises((TypeError, ValueError, keelson.WrongTypeError)):
+            self.db.write(lambda tx: tx.put(self.ref, self.first, None))
+        self.assertEqual(self.value(), Span(0, 7))
+
+    def test_an_absent_field_with_a_factory_is_stored_only_if_it_is_changed(self):
+        for kind, factory, given in ((UUID, uuid4, uuid4()), (str, str, "bay")):
+            extra = ("extra", kind, field(default_factory=factory))
+            newer = make_dataclass("Span", [("start", int), ("end", int), extra], frozen=True)
+            ref = Ref(newer, self.db.update(lambda tx: tx.create(self.first)).id)
+            old = self.value(ref)
+            self.db.write(lambda tx, ref=ref, old=old: tx.put(ref, old, replace(old, start=2)))
+            self.assertEqual(
+                self.value(Ref(keelson.Document, ref.id)).fields, {"start": 2, "end": 9}
+            )
+            new = replace(old, extra=given)
+            self.db.write(lambda tx, ref=ref, old=old, new=new: tx.put(ref, old, new))
+            self.assertEqual(self.value(ref), newer(2, 9, given))

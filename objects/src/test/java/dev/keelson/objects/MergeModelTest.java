@@ -284,7 +284,7 @@ class MergeModelTest {
     private Stock mine() {
       Stream<Edit> newestFirst = session.edits().reversed().stream();
       return newestFirst
-          .map(edit -> session.valueIn(edit, ref))
+          .map(edit -> Optional.ofNullable(edit.value(ref.id())).map(ref.codec()::decode))
           .flatMap(Optional::stream)
           .findFirst()
           .orElse(committed);

@@ -9,6 +9,9 @@ import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +139,49 @@ class PlainPutTest {
     session.save();
     colleagueLengthens();
     put(dialog.withName("riser"));
+    assertSaveClashes();
+  }
+
+  @Test
+  void whatADisplayReadBeforeItThrewCountsAsShown() {
+    List<Pipe> drawn = new ArrayList<>();
+    assertThatThrownBy(
+            () ->
+                session.read(
+                    view -> {
+                      drawn.add(view.get(pipe));
+                      throw new CancellationException();
+                    }))
+        .isInstanceOf(CancellationException.class);
+    colleagueLengthens();
+    put(drawn.getFirst().withBore(80));
+    assertSaveClashes();
+  }
+
+  @Test
+  void theValueInAnEditCountsAsShown() {
+    widen();
+    Pipe dialog = session.valueIn(session.edits().getFirst(), pipe).orElseThrow();
+    session.save();
+    colleagueLengthens();
+    put(dialog.withName("riser"));
+    assertSaveClashes();
+  }
+
+  @Test
+  void theValuesThatAResolveIsGivenCountAsShown() {
+    widen();
+    colleagueLengthens();
+    List<Pipe> drawn = new ArrayList<>();
+    session.resolve(
+        session.clashes().getFirst(),
+        Pipe.class,
+        (_, mine, theirs) -> {
+          drawn.add(mine);
+          return theirs;
+        });
+    session.save();
+    put(drawn.getFirst().withName("riser"));
     assertSaveClashes();
   }
 

@@ -22,6 +22,7 @@ import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.view.OfflineView;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -104,8 +105,9 @@ final class Displays {
       lock.rebaseIfFree();
       Cache cache = cacheOf(state.log);
       boolean wasVoid = cache.isVoid();
+      AtomicReference<@Nullable Run<Boolean>> failed = new AtomicReference<>();
       try {
-        Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body));
+        Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body, failed));
         // A rebase begins under this monitor, so no number of the old history is noted after it.
         synchronized (state.shownVersions) {
           if (cache.isVoid()) {
@@ -119,11 +121,23 @@ final class Displays {
         if (!cache.isVoid() || (wasVoid && !state.log.isEmpty() && state.log.cache.isVoid())) {
           throw e;
         }
+      } finally {
+        // A body that throws may have drawn what it read until then.
+        synchronized (state.shownVersions) {
+          if (failed.get() instanceof Run<Boolean> run && !cache.isVoid()) {
+            state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
+          }
+        }
       }
     }
   }
 
-  private <T extends @Nullable Object> Run<T> display(Attempt attempt, Function<View, T> body) {
+  /**
+   * @param failed is given this run if its body throws
+   */
+  private <T extends @Nullable Object> Run<T> display(
+      Attempt attempt, Function<View, T> body, AtomicReference<@Nullable Run<Boolean>> failed) {
+    failed.set(null);
     Unsaved unsaved = unsavedAt(attempt);
     if (unsaved.edits.size() > 0) {
       state.keeper.checkUnsavedIn(attempt, unsaved.edits.log());
@@ -134,8 +148,12 @@ final class Displays {
       T result = body.apply(display);
       display.end();
       return new Run<T>(result, notes, attempt.snapshot(), unsaved.save);
-    } catch (NoSuchObjectException e) {
-      throw state.explained(e, ClashFinder.find(unsaved.edits.log(), attempt));
+    } catch (RuntimeException | Error e) {
+      failed.set(new Run<>(false, notes, attempt.snapshot(), unsaved.save));
+      if (e instanceof NoSuchObjectException missing) {
+        throw state.explained(missing, ClashFinder.find(unsaved.edits.log(), attempt));
+      }
+      throw e;
     }
   }
 
@@ -201,6 +219,18 @@ final class Displays {
     }
     versions.forEach(
         (id, version) -> state.shownVersions.put(id, version, edit.objects.snapshot()));
+  }
+
+  /** Notes the value that an edit gave an object. That of a former edit may be of any age. */
+  void countAsShown(RecordedEdit edit, long id) {
+    SaveAttempt since = state.lastSave;
+    EditLog log = state.log;
+    UnsavedObjects.State each = edit.equals(log.find(edit.serial)) ? log.objects.latest(id) : null;
+    while (each != null && each.edit() > edit.serial) {
+      each = each.previous();
+    }
+    long version = each == null ? 0 : each.shows();
+    state.shownVersions.put(id, version, version, since);
   }
 
   View offline() {

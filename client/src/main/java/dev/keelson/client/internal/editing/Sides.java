@@ -17,6 +17,9 @@ public final class Sides {
   private final List<byte[]> bases;
   private final byte @Nullable [] base;
 
+  /** Whether the application has been given the values. */
+  boolean wereShown;
+
   Sides(
       MergeBases source,
       boolean isWritten,
@@ -62,6 +65,7 @@ public final class Sides {
 
   /** Runs an application's merge on copies. See {@link Merge#apply}. */
   public byte @Nullable [] apply(Merge<byte[]> merge) {
+    wereShown = true;
     Merge<byte[]> onCopies = (from, own, other) -> merge.apply(copy(from), copy(own), copy(other));
     return base == null && isWritten && !source.replacedNothing()
         ? applyWithoutBase(
