@@ -1,6 +1,5 @@
 package dev.keelson.simulation;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.simulation.world.World;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -17,7 +16,6 @@ final class Catalogue {
   private final double largeShare;
   private final boolean bulky;
   private int bulkLoadsLeft;
-  private int unusedIds;
   private final LongArrayList ids = new LongArrayList();
   private final Long2IntOpenHashMap lengths = new Long2IntOpenHashMap();
 
@@ -74,11 +72,6 @@ final class Catalogue {
   long[] takeBulk() {
     int count = bulkLoadsLeft-- > 0 ? (int) world.spread(30, bulky ? 200 : 3000) : 0;
     return world.random().ints(count, 0, ids.size()).mapToLong(ids::getLong).toArray();
-  }
-
-  /** An id that no object has, and that has not been given before. */
-  long unusedId() {
-    return Ids.firstOf(1) - ++unusedIds;
   }
 
   boolean mayDelete(long id) {
