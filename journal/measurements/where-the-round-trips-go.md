@@ -42,7 +42,7 @@ Times are p50/p99 in ms. Requests are the engineers', for each transaction.
 | a follower | 49, 57 | 94, 111 | 107, 102 | 295 |
 
 A node here uses two thirds of a core, so it can spare a third of its time. The seconds that real servers showed need a node near its limit, and were not reproduced.
-A killed, frozen or restarted leader was not measured.
+A killed, frozen or restarted leader was not measured under this load. At 100 transactions a second on three nodes and four shared cores, the worst waits were 217, 471 and 119 ms.
 
 ## The hops
 
