@@ -46,6 +46,7 @@ Edits keep their bodies, which may hold any of the program's objects. So 0.6.0 r
 The reserve exists only while edits hold over a 32nd of the heap. Two sizes were wrong at first. An eighth of the heap caused 14 full collections under the serial collector, whose old generation is two thirds of the heap; a sixteenth caused one.
 The first version made its first reserve only when the heap showed room for it. Under G1 garbage often hid that room, and 7 of 9 runs of one test then ran out of memory, though its first run had passed. The reserve now grows while it is already held softly, which is safe in any heap.
 So no threshold is left. One for making a lost reserve again failed both ways: a low one ran Shenandoah out of memory, and a high one refused edits in 1 of 9 runs under G1.
+G1 can also take the reserve while the heap is only full of garbage, which refused an edit too early in one run. So a refusal needs two failed fills in a row.
 
 `System.gc()` remains only at the stated limit of a quarter of the heap, to find sessions that the program has abandoned.
 

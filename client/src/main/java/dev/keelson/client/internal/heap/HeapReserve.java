@@ -14,17 +14,22 @@ final class HeapReserve {
   /** Small enough to need no region of its own. */
   private static final int PART_BYTES = 32 << 10;
 
-  private static final long RESERVE_BYTES = Math.clamp(HEAP_BYTES / 16, 8 << 20, 256 << 20);
+  private static final long RESERVE_BYTES = Math.clamp(HEAP_BYTES / 16, 5 << 20, 256 << 20);
   private static final int PARTS = (int) (RESERVE_BYTES / PART_BYTES);
 
   private @Nullable SoftReference<byte[][]> reserve;
 
   /** Whether the JVM has needed the reserve, and has no room for another. */
   synchronized boolean isHeapFull() {
-    if (reserve == null || reserve.get() == null) {
+    // A collector that finds the heap full of garbage may take the first, though room comes free.
+    for (int i = 0; i < 2 && !isHeld(); i++) {
       reserve = fill();
     }
-    return reserve.get() == null;
+    return !isHeld();
+  }
+
+  private boolean isHeld() {
+    return reserve != null && reserve.get() != null;
   }
 
   synchronized void release() {
