@@ -26,6 +26,7 @@ record Site(
     Servers servers,
     Endpoint endpoint,
     ServerMeter meter,
+    Optional<Wires> wires,
     int started,
     int serverCores,
     int workerCores) {
@@ -44,34 +45,37 @@ record Site(
         servers,
         endpoint,
         new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))),
+        Optional.empty(),
         0,
         0,
         Runtime.getRuntime().availableProcessors());
   }
 
   /** Confines this process and its workers to the first cores, and returns the rest. */
-  static List<Integer> setAsideCores(ServerOptions options, Console console)
-      throws InterruptedException {
+  static Cores setAsideCores(ServerOptions options, Console console) throws InterruptedException {
     List<Integer> cores = Machine.cores();
-    int split = cores.size() - options.serverCores(cores.size());
-    if (split < cores.size() && !Machine.pinSelf(cores.subList(0, split))) {
+    int firstServer = cores.size() - options.serverCores(cores.size());
+    int firstProxy = firstServer - options.proxyCores(cores.size());
+    if (firstProxy < cores.size() && !Machine.pinSelf(cores.subList(0, firstProxy))) {
       console.progress("There is no taskset, so servers and workstations share all cores");
-      split = cores.size();
+      return Cores.SHARED;
     }
-    return cores.subList(split, cores.size());
+    return new Cores(
+        cores.subList(firstServer, cores.size()), cores.subList(firstProxy, firstServer));
   }
 
-  /** Starts servers on these cores, or on any if there are none. */
+  /** Starts servers, and their proxies if they need any. */
   static Site start(
       Store store,
       ServerOptions options,
-      List<Integer> serverCores,
+      Cores cores,
       long seed,
       boolean prefetch,
       Console console,
       Cleanup cleanup)
       throws IOException, InterruptedException {
-    Optional<Wires> wires = options.wires(seed, cleanup);
+    List<Integer> serverCores = cores.servers();
+    Optional<Wires> wires = options.wires(seed, cores.proxies(), cleanup);
     ServerSpec spec = options.spec(serverCores, wires);
 
     Path folder = Files.createTempDirectory(options.folder, "keelson-bench");
@@ -90,6 +94,7 @@ record Site(
         new Endpoint(store.name(), servers.addresses(), credentials, spec.connections(), prefetch),
         new ServerMeter(
             servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))),
+        wires,
         spec.nodes(),
         serverCores.size(),
         Runtime.getRuntime().availableProcessors());
