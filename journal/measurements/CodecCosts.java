@@ -6,7 +6,7 @@ import java.util.stream.*;
 
 /** See what-the-codecs-rules-cost.md. It uses only calls that release 0.6.0 has too. */
 public class CodecCosts {
-  static final int OBJECTS = 10_000, ROUNDS = 11;
+  static final int OBJECTS = 10_000;
 
   record Flat(String name, int bore, double wall, UnknownFields rest) {}
   record Flange(int bolts, double size, UnknownFields rest) {}
@@ -18,8 +18,19 @@ public class CodecCosts {
   @StoredAs("Spool") record Trimming(String name, int bore, List<Flange> flanges, UnknownFields rest) {
     Trimming { name = name.strip(); }
   }
+  @StoredAs("Spool") record Copying(String name, int bore, List<Flange> flanges, UnknownFields rest) {
+    Copying { flanges = List.copyOf(flanges); }
+  }
+  record Linked(List<Ref<Flat>> to) {}
 
+  static long cacheBytes;
+  static int rounds, repeats;
+
+  /** The arguments are the cache's MiB, the rounds, and the warm readings in each. */
   public static void main(String[] args) {
+    cacheBytes = Long.parseLong(args[0]) << 20;
+    rounds = Integer.parseInt(args[1]);
+    repeats = Integer.parseInt(args[2]);
     try (var database = TestDatabase.start(); var db = Keelson.of(database.connect())) {
       IntFunction<Spool> spool = n -> new Spool("spool " + n + " ", n,
           IntStream.range(0, 8).mapToObj(i -> new Flange(i, n + 0.5, UnknownFields.NONE)).toList(), UnknownFields.NONE);
@@ -35,6 +46,10 @@ public class CodecCosts {
       time(database, "member", members, Spool.class, Spool::bore, it -> new Spool("x", it.bore, it.flanges, it.rest));
       time(database, "member, absent", members, Newer.class, Newer::bore, it -> new Newer("x", it.bore, it.flanges, it.rest));
       time(database, "member, trimmed", members, Trimming.class, Trimming::bore, it -> new Trimming("x", it.bore, it.flanges, it.rest));
+      time(database, "member, copied", members, Copying.class, Copying::bore, it -> new Copying("x", it.bore, it.flanges, it.rest));
+      System.out.println("us for a commit that adds 8 references to each of 1, and of 500 objects");
+      link(database, db, flat, "cached", true);
+      link(database, db, flat, "not cached", false);
     }
   }
 
@@ -44,12 +59,12 @@ public class CodecCosts {
 
   static <T> void time(TestDatabase database, String name, long[] ids, Class<T> type, ToIntFunction<T> bore, UnaryOperator<T> edit) {
     List<Ref<T>> refs = LongStream.of(ids).mapToObj(id -> Ref.of(type, id)).toList();
-    double[][] nanos = new double[3][ROUNDS];
-    for (int round = 0; round < ROUNDS; round++) {
-      try (var db = Keelson.of(database.connect(database.options().withCacheBytes(1L << 30)))) {
+    double[][] nanos = new double[3][rounds];
+    for (int round = 0; round < rounds; round++) {
+      try (var db = Keelson.of(database.connect(database.options().withCacheBytes(cacheBytes)))) {
         db.read(view -> { view.prefetch(refs); return true; });
         nanos[0][round] = db.read(view -> gets(view, refs, bore));
-        nanos[1][round] = median(DoubleStream.generate(() -> db.read(view -> gets(view, refs, bore))).limit(21).toArray());
+        nanos[1][round] = median(DoubleStream.generate(() -> db.read(view -> gets(view, refs, bore))).limit(repeats).toArray());
         try (var tx = db.begin()) {
           long start = System.nanoTime();
           refs.subList(0, 2000).forEach(ref -> tx.modify(ref, edit));
@@ -58,6 +73,29 @@ public class CodecCosts {
       }
     }
     System.out.printf("%-16s %6.0f %6.1f %6.0f%n", name, median(nanos[0]), median(nanos[1]), median(nanos[2]));
+  }
+
+  /** Times whole transactions, on a new client in each round. */
+  static void link(TestDatabase database, Keelson loader, long[] flat, String name, boolean isCached) {
+    List<Ref<Flat>> targets = LongStream.of(flat).mapToObj(id -> Ref.of(Flat.class, id)).toList();
+    List<Ref<Linked>> holders = loader.update(tx -> Stream.generate(() -> tx.create(new Linked(List.of()))).limit(500).toList());
+    Random random = new Random(1);
+    System.out.printf("%-16s", name);
+    for (int count : new int[] {1, 500}) {
+      double[] micros = new double[10 * rounds];
+      for (int round = 0; round < micros.length; round++) {
+        try (var db = Keelson.of(database.connect(database.options().withCacheBytes(cacheBytes)))) {
+          db.write(tx -> tx.put(holders.getLast(), new Linked(List.of())));
+          db.read(view -> { view.prefetch(isCached ? targets : List.of()); return view.getAll(holders); });
+          long start = System.nanoTime();
+          db.write(tx -> holders.subList(0, count).forEach(holder ->
+              tx.put(holder, new Linked(random.ints(8, 0, OBJECTS).mapToObj(targets::get).toList()))));
+          micros[round] = (System.nanoTime() - start) / 1e3;
+        }
+      }
+      System.out.printf(" %6.0f", median(micros));
+    }
+    System.out.println();
   }
 
   static <T> double gets(ObjectView view, List<Ref<T>> refs, ToIntFunction<T> bore) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.objects.internal.codec.RecordAccess;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -383,6 +385,59 @@ class TableKeysTest {
       assertThatThrownBy(() -> drawings.range(past, byNumber, "D", "E"))
           .hasMessageContaining("table.all");
       assertThat(drawings.all(past)).containsExactly(member);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("UnusedMethod") // Reads call them.
+  void aChangedKeyOfAnyKindIsSeenHoweverOftenItsRecordIsRead() {
+    record Tag(int row, int i, long l, float f, double d, short s, String shown, List<String> to) {}
+    @StoredAs("Tag")
+    record Changing(
+        int row, int i, long l, float f, double d, short s, String shown, List<String> to) {
+      Changing {
+        i += row == 0 ? 1 : 0;
+        l += row == 1 ? 1 : 0;
+        f += row == 2 ? 1 : 0;
+        d += row == 3 ? 1 : 0;
+        s = row == 4 ? 0 : s;
+        to = row == 5 ? List.of("a", "c") : row == 8 ? to.reversed() : List.copyOf(to);
+      }
+
+      @Override
+      public String shown() {
+        if (row == 7) {
+          throw new IllegalStateException("hidden");
+        }
+        return row == 6 ? "other" : shown;
+      }
+    }
+    Table<Tag> tags =
+        db.update(
+            tx ->
+                tx.createTable(
+                    Tag.class,
+                    KeyIndex.of(Tag.class, "i", Integer.class),
+                    KeyIndex.of(Tag.class, "l", Long.class),
+                    KeyIndex.of(Tag.class, "f", Float.class),
+                    KeyIndex.of(Tag.class, "d", Double.class),
+                    KeyIndex.of(Tag.class, "s", Short.class),
+                    KeyIndex.of(Tag.class, "shown", String.class),
+                    KeyIndex.of(Tag.class, "to", String.class)));
+    List<Ref<Tag>> members =
+        db.update(
+            tx ->
+                IntStream.range(0, RecordAccess.USES_BY_REFLECTION + 100)
+                    .mapToObj(n -> new Tag(n % 10, n, n, n, n, (short) 999, "x", List.of("a", "b")))
+                    .map(tag -> tags.create(tx, tag))
+                    .toList());
+    for (int n = 0; n < members.size(); n++) {
+      Ref<Changing> member = members.get(n).as(Changing.class);
+      if (n % 10 < 7) {
+        assertIsRefused(member);
+      } else {
+        assertThat(db.read(view -> view.get(member)).i()).isEqualTo(n);
+      }
     }
   }
 

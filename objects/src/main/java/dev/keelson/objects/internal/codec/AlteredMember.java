@@ -3,9 +3,11 @@ package dev.keelson.objects.internal.codec;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
-import java.lang.reflect.Array;
-import java.util.EnumSet;
+import dev.keelson.objects.internal.cbor.CborInput;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,30 +26,18 @@ public final class AlteredMember {
 
   private final byte[] constructed;
 
+  private final int fieldsAt;
+
   /** The last definition in which it kept its keys. A race only repeats work. */
   private @Nullable TableDefinition accepted;
 
-  AlteredMember(Object entry, byte[] stored, byte[] given, byte[] constructed) {
+  AlteredMember(
+      Object entry, RecordBinding record, byte[] stored, byte[] given, byte[] constructed) {
     this.entry = entry;
     this.table = Membership.tableOf(stored);
+    this.fieldsAt = record.documentHead().length();
     this.given = given;
     this.constructed = constructed;
-  }
-
-  /** A constructor's arguments, safe from what it does to an array or an {@code EnumSet}. */
-  static @Nullable Object[] snapshot(@Nullable Object[] arguments) {
-    @Nullable Object[] copies = arguments.clone();
-    for (int i = 0; i < copies.length; i++) {
-      if (arguments[i] instanceof EnumSet<?> set) {
-        copies[i] = set.clone();
-      } else if (arguments[i] instanceof Object array && array.getClass().isArray()) {
-        int length = Array.getLength(array);
-        Object copy = Array.newInstance(array.getClass().getComponentType(), length);
-        System.arraycopy(array, 0, copy, 0, length);
-        copies[i] = copy;
-      }
-    }
-    return copies;
   }
 
   public long table() {
@@ -64,11 +54,39 @@ public final class AlteredMember {
     if (definition == accepted) {
       return List.of();
     }
+    Set<String> changed = changedFields();
     List<IndexSpec> missing =
-        definition.ready().stream().filter(it -> !it.hasSameKeysIn(given, constructed)).toList();
+        definition.ready().stream()
+            .filter(index -> usesAny(index, changed) && !index.hasSameKeysIn(given, constructed))
+            .toList();
     if (missing.isEmpty()) {
       accepted = definition;
     }
     return missing;
+  }
+
+  private static boolean usesAny(IndexSpec index, Set<String> outermost) {
+    return index.fields().stream()
+        .anyMatch(key -> outermost.contains(key.path().split("\\.", 2)[0]));
+  }
+
+  /** The object's own fields whose bytes differ. Both forms have the same ones, in one order. */
+  private Set<String> changedFields() {
+    CborInput before = new CborInput(given, fieldsAt);
+    CborInput after = new CborInput(constructed, fieldsAt);
+    Set<String> changed = new HashSet<>();
+    after.length();
+    for (int left = before.length(); left > 0; left--) {
+      int from = before.at;
+      int afterFrom = after.at;
+      String name = before.text();
+      before.skip();
+      after.skip();
+      after.skip();
+      if (!Arrays.equals(given, from, before.at, constructed, afterFrom, after.at)) {
+        changed.add(name);
+      }
+    }
+    return changed;
   }
 }

@@ -5,10 +5,16 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.internal.cbor.CborInput;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +29,49 @@ final class Content {
     return of(binding, written(binding, value));
   }
 
+  static boolean areEqual(Binding binding, @Nullable Object one, @Nullable Object other) {
+    return isCopy(binding, one, other)
+        || Arrays.equals(bytesOf(binding, one), bytesOf(binding, other))
+        || ofValue(binding, one).equals(ofValue(binding, other));
+  }
+
+  /** Whether two containers hold the same instances, which is quick to see without writing them. */
+  private static boolean isCopy(Binding binding, @Nullable Object one, @Nullable Object other) {
+    if (one instanceof Map<?, ?> map && other instanceof Map<?, ?> copy) {
+      return binding instanceof MapBinding bound
+          && !bound.isSorted()
+          && new IdentityHashMap<>(map).equals(new IdentityHashMap<>(copy));
+    } else if (one instanceof Collection<?> items && other instanceof Collection<?> copy) {
+      return Arrays.equals(items.toArray(), copy.toArray(), (a, b) -> a == b ? 0 : 1)
+          || (binding instanceof CollectionBinding bound
+              && bound.kind() == CollectionBinding.Kind.SET
+              && instancesIn(items).equals(instancesIn(copy)));
+    }
+    return one != null
+        && one.getClass().componentType() instanceof Class<?> element
+        && element.isPrimitive()
+        && Objects.deepEquals(one, other);
+  }
+
+  private static Set<Object> instancesIn(Collection<?> items) {
+    Set<Object> instances = Collections.newSetFromMap(new IdentityHashMap<>(items.size()));
+    instances.addAll(items);
+    return instances;
+  }
+
   /** That of some of a record's declared fields, and all its unknown ones. */
   static Object ofFields(RecordBinding record, Object value, Predicate<RecordField> wanted) {
     return of(record, written(record, value), wanted);
   }
 
   private static JsonNode written(Binding binding, @Nullable Object value) {
+    return new CborInput(bytesOf(binding, value), 0).node();
+  }
+
+  private static byte[] bytesOf(Binding binding, @Nullable Object value) {
     Encoding out = new Encoding(0);
     Items.write(binding, out, value);
-    return new CborInput(out.toArray(), 0).node();
+    return out.toArray();
   }
 
   /** Equal for equal values, in whatever order their sets and maps are. */

@@ -4,6 +4,7 @@ import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
@@ -40,8 +41,10 @@ public final class RecordAccess {
 
   // Races on these only repeat or delay work.
   private int reads;
+  private int notingReads;
   private int writes;
   private @Nullable MethodHandle reader;
+  private @Nullable MethodHandle notingReader;
   private @Nullable MethodHandle writer;
 
   RecordAccess(Class<?> type, RecordBinding binding) {
@@ -61,16 +64,14 @@ public final class RecordAccess {
 
   /** Reads the fields and constructs the record. It throws whatever the constructor does. */
   Object read(Decoding in) throws Throwable {
-    MethodHandle handle = reader;
-    return handle != null && in.arguments == null
-        ? (Object) handle.invokeExact(in)
-        : readByReflection(in);
+    MethodHandle handle = in.arguments == null ? reader : notingReader;
+    return handle != null ? (Object) handle.invokeExact(in) : readByReflection(in);
   }
 
   void write(Encoding out, Object record) throws Throwable {
     MethodHandle handle = writer;
-    if (out.arguments != null) {
-      @Nullable Object[] given = Objects.requireNonNull(out.arguments.get(record));
+    @Nullable Object[] given = out.arguments == null ? null : out.arguments.of(record);
+    if (given != null) {
       fields.forEach(field -> field.writeObject(out, given[field.index()]));
     } else if (handle != null) {
       handle.invokeExact(out, record);
@@ -80,8 +81,14 @@ public final class RecordAccess {
   }
 
   private Object readByReflection(Decoding in) throws Throwable {
-    if (reader == null && fields.size() <= MOST_FIELDS && ++reads > USES_BY_REFLECTION) {
-      reader = makeReader();
+    if (fields.size() <= MOST_FIELDS) {
+      if (in.arguments == null && ++reads > USES_BY_REFLECTION) {
+        reader = makeReader(makeConstructor());
+      } else if (in.arguments != null
+          && fields.stream().noneMatch(field -> Arguments.isMutable(field.binding()))
+          && ++notingReads > USES_BY_REFLECTION) {
+        notingReader = makeReader(noting(makeConstructor()));
+      }
     }
     @Nullable Object[] values = new Object[constructor.getParameterCount()];
     for (int i = 0; i < fields.size(); i++) {
@@ -94,13 +101,17 @@ public final class RecordAccess {
       if (in.arguments == null) {
         return constructor.newInstance(values);
       }
-      @Nullable Object[] given = AlteredMember.snapshot(values);
+      @Nullable Object[] given = Arguments.snapshot(values);
       Object record = constructor.newInstance(values);
-      in.arguments.put(record, given);
+      note(record, in, given);
       return record;
     } catch (InvocationTargetException e) {
       throw e.getTargetException();
     }
+  }
+
+  private void note(Object record, Decoding in, @Nullable Object[] given) {
+    Objects.requireNonNull(in.arguments).add(record, fields, given);
   }
 
   private void writeByReflection(Encoding out, Object record) throws Throwable {
@@ -116,8 +127,21 @@ public final class RecordAccess {
     }
   }
 
-  /** {@code in -> new R(field0.read(in), field1.read(in), ...)} */
-  private MethodHandle makeReader() throws ReflectiveOperationException {
+  /** {@code (in, a, b, ...) -> new R(a, b, ...)} */
+  private MethodHandle makeConstructor() throws ReflectiveOperationException {
+    List<Class<?>> types = new ArrayList<>();
+    fields.forEach(field -> types.add(carrier(field)));
+    if (binding.carries()) {
+      types.add(Object.class);
+    }
+    return MethodHandles.dropArguments(
+        LOOKUP.unreflectConstructor(constructor).asType(methodType(Object.class, types)),
+        0,
+        Decoding.class);
+  }
+
+  /** {@code in -> construct(in, field0.read(in), field1.read(in), ...)} */
+  private MethodHandle makeReader(MethodHandle construct) throws ReflectiveOperationException {
     List<MethodHandle> readers = new ArrayList<>();
     for (RecordField field : fields) {
       readers.add(method(field, "read", carrier(field), Decoding.class));
@@ -126,25 +150,70 @@ public final class RecordAccess {
       readers.add(
           LOOKUP.bind(binding, "readUnknownFields", methodType(Object.class, Decoding.class)));
     }
-    List<Class<?>> types =
-        readers.stream().<Class<?>>map(read -> read.type().returnType()).toList();
-    MethodHandle construct =
-        LOOKUP.unreflectConstructor(constructor).asType(methodType(Object.class, types));
     return MethodHandles.permuteArguments(
-        MethodHandles.filterArguments(construct, 0, readers.toArray(MethodHandle[]::new)),
+        MethodHandles.filterArguments(construct, 1, readers.toArray(MethodHandle[]::new)),
         methodType(Object.class, Decoding.class),
-        new int[readers.size()]);
+        new int[1 + readers.size()]);
+  }
+
+  /** Adds {@code if (r.a() != a || r.b() != b ...) note(r, in, a, b, ...)} to a constructor. */
+  private MethodHandle noting(MethodHandle construct) throws ReflectiveOperationException {
+    MethodType check = construct.type().insertParameterTypes(0, Object.class);
+    MethodHandle keepsAll =
+        MethodHandles.catchException(
+            keeps(fields, check.changeReturnType(boolean.class)),
+            Throwable.class,
+            MethodHandles.empty(methodType(boolean.class, Throwable.class)));
+    MethodType step = check.changeReturnType(void.class);
+    MethodHandle note =
+        LOOKUP
+            .bind(
+                this, "note", methodType(void.class, Object.class, Decoding.class, Object[].class))
+            .asCollector(Object[].class, constructor.getParameterCount())
+            .asType(step);
+    MethodHandle record =
+        MethodHandles.dropArguments(
+            MethodHandles.identity(Object.class), 1, construct.type().parameterList());
+    return MethodHandles.foldArguments(
+        MethodHandles.foldArguments(
+            record, MethodHandles.guardWithTest(keepsAll, MethodHandles.empty(step), note)),
+        construct);
+  }
+
+  /** {@code (r, in, a, b, ...) -> r.a() == a && r.b() == b ...}, joined by halves. */
+  private static MethodHandle keeps(List<RecordField> fields, MethodType type)
+      throws ReflectiveOperationException {
+    int half = fields.size() / 2;
+    if (fields.isEmpty()) {
+      return MethodHandles.permuteArguments(MethodHandles.constant(boolean.class, true), type);
+    } else if (half > 0) {
+      return MethodHandles.guardWithTest(
+          keeps(fields.subList(0, half), type),
+          keeps(fields.subList(half, fields.size()), type),
+          MethodHandles.empty(type));
+    }
+    RecordField field = fields.getFirst();
+    Class<?> carrier = carrier(field);
+    Class<?> wide =
+        carrier == int.class ? long.class : carrier == float.class ? double.class : carrier;
+    MethodHandle isSame =
+        LOOKUP
+            .bind(field, "isSame", methodType(boolean.class, wide, wide))
+            .asType(methodType(boolean.class, carrier, carrier));
+    return MethodHandles.permuteArguments(
+        MethodHandles.filterArguments(isSame, 0, getter(field)), type, 0, 2 + field.index());
+  }
+
+  private static MethodHandle getter(RecordField field) throws IllegalAccessException {
+    return LOOKUP.unreflect(field.accessor()).asType(methodType(carrier(field), Object.class));
   }
 
   /** {@code (out, r) -> { field0.write(out, r.a()); field1.write(out, r.b()); ... }} */
   private MethodHandle makeWriter() throws ReflectiveOperationException {
     List<MethodHandle> writers = new ArrayList<>();
     for (RecordField field : fields) {
-      Class<?> type = carrier(field);
-      MethodHandle getter =
-          LOOKUP.unreflect(field.accessor()).asType(methodType(type, Object.class));
-      MethodHandle write = method(field, "write", void.class, Encoding.class, type);
-      writers.add(MethodHandles.filterArguments(write, 1, getter));
+      MethodHandle write = method(field, "write", void.class, Encoding.class, carrier(field));
+      writers.add(MethodHandles.filterArguments(write, 1, getter(field)));
     }
     return inTurn(writers);
   }
