@@ -253,16 +253,16 @@ public interface EditingSession extends AutoCloseable {
    * since it was displayed, clashes anew.
    *
    * <p>An object that is created under a {@linkplain Transaction#keyed key} gets the id that its
-   * key had. Any other is made anew, and its old id leads nowhere.
+   * key had. An edit that has created an object without a key cannot be redone.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.
    * @return the edits that have taken their places
    * @throws ConflictException if an edit clashes with a version that is neither in that list nor
    *     has been displayed
-   * @throws NoSuchObjectException if a later edit read, changed or refers to anything that was
-   *     written by a redone edit which creates objects without keys. Also if it changes or refers
-   *     to an object whose key is no longer used.
+   * @throws NoSuchObjectException if one of those edits has created an object without a key. Merge
+   *     its clashes, or discard it and make it again. Also if a later edit changes or refers to an
+   *     object whose key is no longer used.
    * @throws KeelsonException if one of those edits has no body, since it was reopened or resolves a
    *     clash. Also if its plain {@code put} would now replace another value, unless the body reads
    *     that object and the session had never shown it. Merge or discard such an edit.

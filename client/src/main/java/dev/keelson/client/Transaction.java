@@ -8,7 +8,8 @@ import java.util.function.UnaryOperator;
 public interface Transaction extends View, Creator {
   /**
    * Creates one object under a key, which says what the object stands for. When an edit is
-   * {@linkplain EditingSession#redo(java.util.List) redone}, the same key gets the same id.
+   * {@linkplain EditingSession#redo(java.util.List) redone}, the same key gets the same id. An edit
+   * that has created an object without a key cannot be redone.
    *
    * <p>Keys are compared by {@code equals}, belong to one edit, and are not stored. Using one twice
    * in an edit throws {@link IllegalArgumentException}, and so does an array. Outside an edit the

@@ -196,7 +196,7 @@ class EntryClashTest {
                 int tag =
                     index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey() + 1;
                 made.add(tx.keyed(position).create(new Leg(tag, position)));
-                index.put(tx, tag, tx.create(new Pipe(position)));
+                index.put(tx, tag, tx.keyed("pipe").keyed(position).create(new Pipe(position)));
               }
               return made;
             });

@@ -2,7 +2,6 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, an id that the program holds reaches no other object, and look-ups still work. */
 class HeldIdsTest {
@@ -34,6 +32,13 @@ class HeldIdsTest {
     FILE,
     ADD_TO_SET,
     CHANGE_AFTER_ANOTHER_QUERY
+  }
+
+  /** What {@link #hang} says that a hanger stands for. The frames move, so those ids are lost. */
+  enum Keys {
+    NONE,
+    PLACE_IN_ROW,
+    FRAME
   }
 
   enum LookUp {
@@ -57,8 +62,7 @@ class HeldIdsTest {
   final Root<Ref<Hanger>> root = Root.of("last " + start.id(), Hanger.class);
   final ObjectEditingSession session = ann.edit();
 
-  /** Whether {@link #hang} says that a hanger stands for its place in the row. */
-  boolean isKeyed;
+  Keys keys = Keys.FRAME;
 
   @ParameterizedTest
   @EnumSource
@@ -70,6 +74,7 @@ class HeldIdsTest {
 
   @Test
   void aRemovalFromASetHoldsItsIdToo() {
+    keys = Keys.NONE;
     Ref<Hanger> at20 = hang(2).getLast();
     session.write("remove", tx -> set.remove(tx, at20));
     assertRedoIsRefused();
@@ -87,35 +92,55 @@ class HeldIdsTest {
   }
 
   @Test
-  void aLostIdPicksNoHangerAndItsRemovalFromASetIsRefused() {
+  void aLostIdPicksNoHanger() {
     Ref<Hanger> held = hangAndRedo();
     session.write("use", tx -> assertThat(tx.get(plan).hangers).doesNotContain(held));
-
-    assertThatThrownBy(() -> session.write("remove", tx -> set.remove(tx, held)))
-        .hasMessageContaining("tx.keyed(key).create");
-    assertThatThrownBy(() -> session.save(tx -> set.remove(tx, held)))
-        .hasMessageContaining("tx.keyed(key).create");
+    session.write("remove", tx -> set.remove(tx, held));
     session.save();
     assertThat(bob.<Long>read(view -> set.stream(view).count())).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A comparison of references leaves no trace",
-      withExceptions = AssertionError.class)
-  void aRemovalFromAListAfterTheRedoIsMadeOrRefused() {
+  void withoutKeysTheRedoIsRefusedAndTheHeldReferenceStaysGood() {
+    keys = Keys.NONE;
+    Ref<Hanger> held = hang(2).getLast();
+    assertRedoIsRefused();
+
+    session.clashes().forEach(session::keepMine);
+    session.save(tx -> takeOff(tx, held));
+    assertThat(saved()).containsExactly(new Hanger(10, false));
+  }
+
+  @Test
+  void anEditWithoutKeysCanBeDiscardedAndMadeAgain() {
+    keys = Keys.NONE;
+    hang(2);
+    assertRedoIsRefused();
+
+    session.discard(session.clashes().getFirst().edit());
+    Ref<Hanger> held = hang(2).getLast();
+    session.save(tx -> takeOff(tx, held));
+    assertThat(saved()).containsExactly(new Hanger(15, false));
+  }
+
+  @Test
+  void anEditWithoutKeysCanBeMerged() {
+    keys = Keys.NONE;
+    Ref<Hanger> held = hang(2).getLast();
+    bob.write(tx -> tx.put(plan, new Plan(List.of(tx.create(new Hanger(0, false))))));
+    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("keyed");
+
+    session.merge(session.clashes().getFirst(), Plan.class, _ -> true);
+    session.save(tx -> takeOff(tx, held));
+    assertThat(saved()).containsExactly(new Hanger(10, false));
+  }
+
+  @Test
+  void withKeysARemovalFromAListAfterTheRedoIsMade() {
+    keys = Keys.PLACE_IN_ROW;
     Ref<Hanger> held = hangAndRedo();
-    Throwable refusal =
-        catchThrowable(
-            () ->
-                session.save(
-                    tx ->
-                        tx.modify(
-                            plan,
-                            old ->
-                                new Plan(
-                                    old.hangers.stream().filter(h -> !h.equals(held)).toList()))));
-    assertThat(refusal != null || saved().size() == 1).isTrue();
+    session.save(tx -> takeOff(tx, held));
+    assertThat(saved()).containsExactly(new Hanger(15, false));
   }
 
   @Test
@@ -134,6 +159,7 @@ class HeldIdsTest {
   @ParameterizedTest
   @EnumSource
   void aRedoIsRefusedIfALaterEditLooksUpAnObjectWithoutAKey(LookUp way) {
+    keys = Keys.NONE;
     hang(2);
     session.write("strengthen", tx -> strengthen(tx, last(tx, way)));
     assertRedoIsRefused();
@@ -142,7 +168,7 @@ class HeldIdsTest {
   @ParameterizedTest
   @EnumSource
   void editsAndSavesMayLookARedoneObjectUp(LookUp way) {
-    isKeyed = true;
+    keys = Keys.PLACE_IN_ROW;
     hang(2);
     session.write("strengthen", tx -> strengthen(tx, last(tx, way)));
     moveTo(15);
@@ -157,7 +183,7 @@ class HeldIdsTest {
   void anEditMayFollowTheOrderOfIdsAndStoreRandomValues() {
     record Loads(Set<Ref<Hanger>> all, Map<Ref<Hanger>, Integer> frames) {}
     record Clip(Ref<Hanger> on, UUID code) {}
-    isKeyed = true;
+    keys = Keys.PLACE_IN_ROW;
     hang(3);
     session.write(
         "one more", tx -> set.add(tx, table.create(tx.keyed(0), new Hanger(1000, false))));
@@ -166,8 +192,8 @@ class HeldIdsTest {
         tx -> {
           Map<Ref<Hanger>, Integer> frames = new LinkedHashMap<>();
           table.all(tx).forEach(each -> frames.put(each, tx.get(each).frame));
-          tx.create(new Loads(frames.keySet(), frames));
-          set.stream(tx).forEach(each -> tx.create(new Clip(each, UUID.randomUUID())));
+          tx.keyed("loads").create(new Loads(frames.keySet(), frames));
+          set.stream(tx).forEach(each -> tx.keyed(each).create(new Clip(each, UUID.randomUUID())));
           tx.put(plan, new Plan(table.all(tx).toList()));
         });
     moveTo(15);
@@ -179,7 +205,7 @@ class HeldIdsTest {
 
   @Test
   void anObjectWithAKeyMayBeHeld() {
-    isKeyed = true;
+    keys = Keys.PLACE_IN_ROW;
     Ref<Hanger> only = hang(1).getFirst();
     session.write("strengthen", tx -> strengthen(tx, only));
     session.write("remove", tx -> set.remove(tx, only));
@@ -216,20 +242,16 @@ class HeldIdsTest {
 
   @Test
   void changedSiblingsKeepTheirIdsUnderTheirKeys() {
-    isKeyed = true;
+    keys = Keys.PLACE_IN_ROW;
     Ref<Hanger> second = hangAndRedo();
     assertThat(session.<Hanger>read(view -> view.get(second))).isEqualTo(new Hanger(25, false));
   }
 
   @Test
   void aRemovalFromAListIsNotLost() {
+    keys = Keys.NONE;
     Ref<Hanger> second = hang(2).getLast();
-    session.write(
-        "take it off",
-        tx ->
-            tx.modify(
-                plan,
-                old -> new Plan(old.hangers.stream().filter(h -> !h.equals(second)).toList())));
+    session.write("take it off", tx -> takeOff(tx, second));
     assertRedoIsRefused();
   }
 
@@ -259,7 +281,11 @@ class HeldIdsTest {
                   .mapToObj(
                       n ->
                           table.create(
-                              isKeyed ? tx.keyed(n) : tx,
+                              switch (keys) {
+                                case NONE -> tx;
+                                case PLACE_IN_ROW -> tx.keyed(n);
+                                case FRAME -> tx.keyed(tx.get(start).frame + 10 * n);
+                              },
                               new Hanger(tx.get(start).frame + 10 * n, false)))
                   .toList();
           made.forEach(each -> byFrame.put(tx, tx.get(each).frame, each));
@@ -273,7 +299,7 @@ class HeldIdsTest {
   private void use(ObjectTransaction tx, Use use, Ref<Hanger> held) {
     switch (use) {
       case CHANGE -> strengthen(tx, held);
-      case REFER -> tx.create(new Plan(List.of(held)));
+      case REFER -> tx.keyed("plan").create(new Plan(List.of(held)));
       case FILE -> byFrame.put(tx, -20, held);
       case ADD_TO_SET -> set.add(tx, held);
       case CHANGE_AFTER_ANOTHER_QUERY -> {
@@ -299,6 +325,10 @@ class HeldIdsTest {
       case ROOT -> tx.root(root);
       case PLAN -> tx.get(plan).hangers.getLast();
     };
+  }
+
+  private void takeOff(ObjectTransaction tx, Ref<Hanger> held) {
+    tx.modify(plan, old -> new Plan(old.hangers.stream().filter(h -> !h.equals(held)).toList()));
   }
 
   private void moveTo(int frame) {

@@ -62,6 +62,7 @@ final class RecordedWork {
   private final List<Ref<Zone>> zones;
   private final List<Step> steps = new ArrayList<>();
   private final Random random;
+  private int creations;
 
   RecordedWork(long seed, List<Ref<Zone>> zones) {
     this.zones = zones;
@@ -225,9 +226,9 @@ final class RecordedWork {
     steps.add(new Did(model -> model.keySet().removeIf(cell -> cell.id == gone)));
     Zone zone =
         new Zone(
-            which == 0 ? tx.createIndex(Integer.class, Part.class) : old.tags,
-            which == 1 ? tx.createSet(Part.class) : old.members,
-            which == 2 ? tx.createSum() : old.mass);
+            which == 0 ? keyed(tx).createIndex(Integer.class, Part.class) : old.tags,
+            which == 1 ? keyed(tx).createSet(Part.class) : old.members,
+            which == 2 ? keyed(tx).createSum() : old.mass);
     tx.modify(ref, _ -> zone);
     IntStream.range(0, 3).forEach(i -> set(ref.id(), i, zone.ids().get(i)));
     if (which == 2) {
@@ -250,10 +251,14 @@ final class RecordedWork {
 
   private Ref<Part> create(ObjectTransaction tx) {
     long mass = random.nextLong();
-    Ref<Part> part = tx.create(new Part(mass));
+    Ref<Part> part = keyed(tx).create(new Part(mass));
     note(part.id(), 0, null);
     set(part.id(), 0, mass);
     return part;
+  }
+
+  private ObjectTransaction keyed(ObjectTransaction tx) {
+    return tx.keyed(++creations);
   }
 
   private void put(ObjectTransaction tx, Zone zone, int key, Ref<Part> part) {

@@ -72,7 +72,13 @@ class RedoIdsTest {
   @ParameterizedTest
   @EnumSource
   void withoutAKeyTheRedoIsRefusedAndNamesTheCall(Call call) {
-    createAndRead(tx -> create(tx, call));
+    session.write(
+        "create",
+        tx -> {
+          tx.get(route);
+          create(tx, call);
+        });
+    setFrames(30);
     assertRedoIsRefused();
   }
 
@@ -111,7 +117,7 @@ class RedoIdsTest {
   @Test
   void aChangeToAnObjectWhoseKeyIsNoLongerUsedIsRefused() {
     Ref<Hanger> at20 = hangAt(20, session);
-    session.write("refer", tx -> tx.create(new Plan(List.of(at20))));
+    session.write("refer", tx -> tx.keyed("plan").create(new Plan(List.of(at20))));
     setFrames(10, 30);
     assertRedoIsRefused();
   }
@@ -174,15 +180,58 @@ class RedoIdsTest {
   }
 
   @Test
-  void editsThatDoNotDependOnEachOtherNeedNoKeys() {
-    session.write("one", tx -> table.create(tx, new Hanger(firstFrame(tx))));
-    session.write("two", tx -> table.create(tx, new Hanger(firstFrame(tx) + 1)));
+  void aRefusedBodyDoesNotRunSoItHandsOutNoOtherId() {
+    List<Ref<Hanger>> held = new ArrayList<>();
+    session.write("hang", tx -> held.add(tx.create(new Hanger(firstFrame(tx)))));
     setFrames(30);
 
-    assertThat(session.redo(session.clashes())).hasSize(2);
+    assertRedoIsRefused();
+    assertThat(held).hasSize(1);
+  }
+
+  @Test
+  void aLaterEditThatMustRunAgainNeedsKeysToo() {
+    Ref<Hanger> first =
+        session.update("hang", tx -> tx.keyed(1).create(new Hanger(firstFrame(tx))));
+    session.write("copy", tx -> tx.create(tx.get(first)));
+    setFrames(30);
+    assertRedoIsRefused();
+  }
+
+  @Test
+  void anObjectMayNotLoseItsKeyInTheNewRun() {
+    session.write("hang", tx -> (firstFrame(tx) == 10 ? tx.keyed(1) : tx).create(new Hanger(0)));
+    setFrames(30);
+    assertRedoIsRefused();
+  }
+
+  @Test
+  void anEditThatDoesNotRunAgainNeedsNoKeys() {
+    Ref<Hanger> one = session.update("one", tx -> table.create(tx, new Hanger(1)));
+    session.write("two", tx -> table.create(tx.keyed(2), new Hanger(firstFrame(tx))));
+    Ref<Hanger> three = session.update("three", tx -> table.create(tx, new Hanger(3)));
+    setFrames(30);
+
+    assertThat(session.redo(session.clashes())).hasToString("[two]");
     session.save();
-    assertThat(bob.<List<Hanger>>read(view -> view.getAll(table.all(view).toList())))
-        .containsExactlyInAnyOrder(new Hanger(30), new Hanger(31));
+    assertThat(bob.<List<Hanger>>read(view -> view.getAll(List.of(one, three))))
+        .containsExactly(new Hanger(1), new Hanger(3));
+  }
+
+  @Test
+  void aFirstCreationInARedoNeedsAKeyOnlyForTheNextRedo() {
+    session.write(
+        "hang if far",
+        tx -> {
+          if (firstFrame(tx) > 10) {
+            table.create(tx, new Hanger(0));
+          }
+        });
+    setFrames(30);
+    assertThat(session.redo(session.clashes())).hasSize(1);
+
+    setFrames(40);
+    assertRedoIsRefused();
   }
 
   @Test

@@ -22,7 +22,8 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 /**
  * Random programs against an oracle that knows what each hanger stands for. An edit hangs some,
  * later edits use the references that it returned, and a colleague changes the plan once or twice.
- * Each redo must give what the oracle has, or be refused for a reason that the oracle knows.
+ * The references are also used after each redo. That must give what the oracle has, or be refused
+ * for a reason that the oracle knows.
  */
 class RedoModelTest {
   enum Kind {
@@ -70,7 +71,7 @@ class RedoModelTest {
   @CartesianTest
   void aRedoIsRightOrRefused(
       @CartesianTest.Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
-    int saved = 0;
+    int redone = 0;
     for (int seed : new SplittableRandom(kind.name().hashCode()).ints(PROGRAMS).toArray()) {
       String name = isKeyed + "-" + seed;
       try (ObjectEditingSession session =
@@ -79,10 +80,10 @@ class RedoModelTest {
             case FILE -> ann.edit(folder.resolve(name));
             case ALTERNATIVE -> ann.alternative(name);
           }) {
-        saved += new Program(seed, isKeyed, session).play() ? 1 : 0;
+        redone += new Program(seed, isKeyed, session).play() ? 1 : 0;
       }
     }
-    assertThat(saved).isGreaterThan(isKeyed ? PROGRAMS * 3 / 4 : PROGRAMS / 8);
+    assertThat(redone).isBetween(isKeyed ? PROGRAMS * 3 / 4 : 0, isKeyed ? PROGRAMS : 0);
   }
 
   private final class Program {
@@ -115,41 +116,52 @@ class RedoModelTest {
       meansFrame = random.nextBoolean();
     }
 
-    /** Returns whether it came to a save. */
+    /** Returns whether every redo was accepted. After a refusal, the user saves what there is. */
     boolean play() {
       List<Integer> first =
           random.ints(1, 8).distinct().limit(random.nextInt(1, 5)).sorted().boxed().toList();
       setPlan(first);
       Map<Integer, Ref<Hanger>> held = session.update("hang", this::hang);
-      List<Made> made = made(first);
-      for (int n = random.nextInt(4); n > 0; n--) {
-        Op op = pick(List.of(Op.values()));
-        int meaning = pick(made).meaning;
-        steps.add(new Step(op, meaning));
-        session.write(op.name(), tx -> apply(tx, op, Objects.requireNonNull(held.get(meaning))));
-      }
       List<Integer> frames = first;
-      for (int redos = random.nextInt(1, 3); redos > 0; redos--) {
-        frames = changed(first);
-        setPlan(frames);
-        if (!redo(frames)) {
-          return false;
+      use(held, frames);
+      boolean isRedone = true;
+      for (int redos = random.nextInt(1, 3); isRedone && redos > 0; redos--) {
+        List<Integer> next = changed(first);
+        setPlan(next);
+        isRedone = redo(next);
+        if (isRedone) {
+          frames = next;
+        } else {
+          session.clashes().forEach(session::keepMine);
         }
+        use(held, frames);
       }
       session.save();
       checkSaved(frames);
-      return true;
+      return isRedone;
+    }
+
+    /** Makes some edits with references from the first run. */
+    private void use(Map<Integer, Ref<Hanger>> held, List<Integer> frames) {
+      for (int n = random.nextInt(3); n > 0; n--) {
+        Op op = pick(List.of(Op.values()));
+        int meaning = pick(held.keySet().stream().sorted().toList());
+        try {
+          session.write(op.name(), tx -> apply(tx, op, Objects.requireNonNull(held.get(meaning))));
+          steps.add(new Step(op, meaning));
+        } catch (NoSuchObjectException refused) {
+          assertThat(op).as("%s: %s", this, refused).isEqualTo(Op.STRENGTHEN);
+          assertThat(made(frames)).as("%s", this).noneMatch(one -> one.meaning == meaning);
+        }
+      }
     }
 
     private boolean redo(List<Integer> frames) {
       List<Integer> meanings = made(frames).stream().map(Made::meaning).toList();
       boolean mustRefuse =
-          steps.stream()
-              .anyMatch(
-                  step ->
-                      isKeyed
-                          ? step.op == Op.STRENGTHEN && !meanings.contains(step.meaning)
-                          : step.op != Op.UNRELATED);
+          !isKeyed
+              || steps.stream()
+                  .anyMatch(step -> step.op == Op.STRENGTHEN && !meanings.contains(step.meaning));
       List<Edit> edits = session.edits();
       try {
         session.redo(session.clashes());

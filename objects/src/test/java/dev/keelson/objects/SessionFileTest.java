@@ -251,7 +251,7 @@ class SessionFileTest {
   }
 
   private static void createPipes(ObjectTransaction tx, int count) {
-    IntStream.range(0, count).forEach(bore -> tx.create(new Pipe(bore)));
+    IntStream.range(0, count).forEach(bore -> tx.keyed(bore).create(new Pipe(bore)));
   }
 
   @Test

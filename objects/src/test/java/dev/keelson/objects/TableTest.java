@@ -263,7 +263,8 @@ class TableTest {
         tx -> {
           assertThat(parts.range(tx, TAG, "p", null).findFirst()).contains(plate);
           parts.create(
-              tx, yard.part("a" + parts.intersecting(tx, BOX, Box.at(3)).count()).on(plate));
+              tx.keyed("pipe"),
+              yard.part("a" + parts.intersecting(tx, BOX, Box.at(3)).count()).on(plate));
         });
     bob.write(
         tx -> IntStream.range(0, 500).forEach(n -> parts.create(tx, yard.part("q" + n).at(4.5))));

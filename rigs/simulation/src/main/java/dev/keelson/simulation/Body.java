@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.client.Creator;
 import dev.keelson.client.Database;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
@@ -32,6 +33,7 @@ final class Body {
   private final Workstation workstation;
   private final Run run;
   private boolean hurried;
+  private int keys;
   private Runnable stepListener = () -> {};
   private IntConsumer batchListener = _ -> {};
 
@@ -190,10 +192,11 @@ final class Body {
 
   long create(Transaction tx, long near) {
     byte[] value = run.value(catalogue.newLength());
+    Creator creator = tx.keyed(++keys);
     long id =
         near != 0
-            ? tx.create(value, near)
-            : world.chance(0.5) ? tx.createApart(value) : tx.create(value);
+            ? creator.create(value, near)
+            : world.chance(0.5) ? creator.createApart(value) : creator.create(value);
     run.create(id, value);
     catalogue.add(id, value.length);
     return id;

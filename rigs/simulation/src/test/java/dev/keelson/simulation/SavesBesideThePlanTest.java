@@ -113,7 +113,7 @@ class SavesBesideThePlanTest {
                 () -> {
                   Consumer<ObjectTransaction> body =
                       tx -> {
-                        tx.create(tx.get(plan));
+                        tx.keyed("copy").create(tx.get(plan));
                         workstation.sleep(40 * MILLIS);
                       };
                   try (ObjectEditingSession session = db.edit()) {

@@ -61,7 +61,7 @@ final class MemoryKeeper implements Keeper {
     EditLog next = old.isEmpty() ? new EditLog(present) : rebase.ofMemory();
     rebase.rebaseDisplay(next);
     state.replace(next, rebase.formerIds);
-    state.madeAnew.addAll(rebase.formerIds);
+    state.renumbered.addAll(rebase.formerIds);
   }
 
   private void checkMayMoveTo(Cache present) {

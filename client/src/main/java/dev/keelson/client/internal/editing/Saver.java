@@ -185,7 +185,7 @@ final class Saver {
       additions
           .entries()
           .forEach(
-              (set, members) -> UsedIds.membersIn(set, members).forEach(state::checkNotMadeAnew));
+              (set, members) -> UsedIds.membersIn(set, members).forEach(state::checkNotRenumbered));
       additions.applyIn(tx);
       if (state.abandoned.pageCount() > 0) {
         tx.forEachReference(

@@ -32,8 +32,8 @@ final class SessionState {
    */
   final PageMasks abandoned = new PageMasks();
 
-  /** Those of them that a redo or a restore may have replaced by an object with another id. */
-  final PageMasks madeAnew = new PageMasks();
+  /** Those of them that have got other ids after a restore. */
+  final PageMasks renumbered = new PageMasks();
 
   final TakenIds takenIds = new TakenIds(this);
 
@@ -92,12 +92,10 @@ final class SessionState {
     log = next;
   }
 
-  void checkNotMadeAnew(long id) {
-    if (madeAnew.contains(id) && abandoned.contains(id)) {
+  void checkNotRenumbered(long id) {
+    if (renumbered.contains(id) && abandoned.contains(id)) {
       throw new NoSuchObjectException(
-          ("Object %d has another id since a redo or a restore. Look it up again. A redo keeps the"
-                  + " id of an object that is created with tx.keyed(key).create.")
-              .formatted(id));
+          "Object %d has another id since a restore. Look it up again.".formatted(id));
     }
   }
 
