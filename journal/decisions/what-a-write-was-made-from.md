@@ -43,6 +43,7 @@ So once a colleague has changed a shown object, each later plain `put` of it ask
 - **Nor is a put redone over an earlier edit's new result.** It would have put back what that edit had computed from the old data.
 - **The result of `update` counts as shown,** since a tool may fill a dialog from it. A mere reference does not, or two edits that each add a part to a list could not be redone.
 - **So do a display that throws, `valueIn`, and the values given to `resolve`.** An independent model tester lost a change through each. The bytes of `Edit.value` still do not count.
+- **A display of an unsaved value shows every version that the value may be made from.** I first noted only the newest. That hid nothing while the session remembered the oldest, but a reopened alternative does not, and the same tester lost a change there in 1 of 1,209 random sessions.
 - **A deletion goes by the first display too,** but a redo accepts it: it stores no old value.
 - **No new format.** A file lists an object that was shown in several versions twice, with the first one last. Release 0.6.0 takes the last entry, and a file of 0.6.0 has only its last display, which then counts as the first.
 

@@ -210,6 +210,28 @@ class PlainPutTest {
     assertSaveClashes();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aReopenedAlternativeShowsTheOldestSourceOfAnUnsavedValue(boolean merges, boolean byEdit) {
+    session = ann.alternative("trial " + pipe.id());
+    Pipe first = display();
+    colleagueLengthens();
+    display();
+    put(first.withBore(80));
+    session.close();
+
+    session = ann.alternative("trial " + pipe.id());
+    Pipe dialog =
+        byEdit ? session.valueIn(session.edits().getFirst(), pipe).orElseThrow() : display();
+    if (merges) {
+      session.merge(session.clashes().getFirst(), Pipe.class, field -> !field.equals("length"));
+    } else {
+      session.discard(session.edits().getFirst());
+    }
+    put(dialog.withName("riser"));
+    assertSaveClashes();
+  }
+
   @Test
   void theSaveOfACopyOfTheFileHidesNoChange(@TempDir Path folder) throws IOException {
     session = ann.edit(folder.resolve("work"));

@@ -85,7 +85,8 @@ final class Display extends OverlayView
       notes.onObject(id, at.number());
     } else if (edits.log().objects.after(edits.size(), id)
         instanceof UnsavedObjects.State unsaved) {
-      notes.onObject(id, unsaved.shows());
+      notes.onObject(id, unsaved.sources().oldest());
+      notes.onObject(id, unsaved.sources().newest());
     }
   }
 

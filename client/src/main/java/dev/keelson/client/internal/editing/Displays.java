@@ -214,7 +214,8 @@ final class Displays {
                 LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray()))
             .toArray()) {
       if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
-        versions.put(id, unsaved.shows());
+        versions.put(id, unsaved.sources().oldest());
+        state.shownVersions.put(id, unsaved.sources().newest(), edit.objects.snapshot());
       }
     }
     versions.forEach(
@@ -229,8 +230,9 @@ final class Displays {
     while (each != null && each.edit() > edit.serial) {
       each = each.previous();
     }
-    long version = each == null ? 0 : each.shows();
-    state.shownVersions.put(id, version, version, since);
+    var sources = each == null ? new UnsavedObjects.Sources(0, 0) : each.sources();
+    LongStream.of(sources.oldest(), sources.newest())
+        .forEach(version -> state.shownVersions.put(id, version, version, since));
   }
 
   View offline() {

@@ -171,6 +171,7 @@ public final class ShownVersions {
             put(id, page.numbers[index++], snapshot, since);
           }
         });
+    display.later.forEach((id, version) -> put(id, version, snapshot, since));
     hasForgotten |= display.hasForgotten;
   }
 

@@ -21,7 +21,7 @@ public final class UnsavedObjects {
    *
    * @param position the edit's place in the log
    * @param kind how it will be committed, given the writes before it
-   * @param shows the latest committed version of which a display of it may show something
+   * @param sources the committed versions of which a display of it may show something
    */
   public record State(
       long edit,
@@ -30,9 +30,16 @@ public final class UnsavedObjects {
       byte[] value,
       OverlayView.Written state,
       boolean created,
-      long shows,
+      Sources sources,
       @Nullable State previous)
       implements Draft.Unsaved {}
+
+  /** The oldest and the newest committed version that a value may be made from. */
+  public record Sources(long oldest, long newest) {
+    Sources and(Sources others) {
+      return new Sources(Math.min(oldest, others.oldest), Math.max(newest, others.newest));
+    }
+  }
 
   public final MemberWrites members = new MemberWrites();
 
@@ -81,6 +88,7 @@ public final class UnsavedObjects {
   void add(RecordedEdit edit, int position) {
     hasCreated |= edit.objects.created().pageCount() > 0;
     List<Write> writes = edit.objects.writes();
+    Sources[] ownSources = sourcesOf(edit);
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
       members.add(write.id(), write.value());
@@ -88,8 +96,7 @@ public final class UnsavedObjects {
       Write.Kind kind = write.kind();
       long replaces = edit.replaced[i];
       boolean created = edit.objects.created().contains(write.id());
-      long shows =
-          Math.max(0, edit.madeFrom[i] == RecordedEdit.REPLACED ? replaces : edit.madeFrom[i]);
+      Sources sources = ownSources[i];
       if (previous != null) {
         previous.state.dropDecoded();
       }
@@ -97,14 +104,36 @@ public final class UnsavedObjects {
         kind = kind == Write.Kind.BLIND ? previous.kind : kind;
         replaces = previous.state.replaces;
         created = previous.created;
-        shows = previous.shows;
+        sources =
+            edit.madeFrom[i] == RecordedEdit.REPLACED
+                ? previous.sources
+                : previous.sources.and(sources);
       }
       var state =
           new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
       latest.put(
           write.id(),
-          new State(edit.serial, position, kind, write.value(), state, created, shows, previous));
+          new State(edit.serial, position, kind, write.value(), state, created, sources, previous));
     }
+  }
+
+  /** For each write, apart from the sources of an unsaved value that it replaces. */
+  private static Sources[] sourcesOf(RecordedEdit edit) {
+    Sources[] sources = new Sources[edit.madeFrom.length];
+    for (int n = 0; n < sources.length; n++) {
+      long madeFrom = edit.madeFrom[n];
+      long newest = Math.max(0, madeFrom == RecordedEdit.REPLACED ? edit.replaced[n] : madeFrom);
+      sources[n] = new Sources(newest, newest);
+    }
+    long[] read = edit.objects.versions();
+    for (int i = 0; i < read.length; i += 2) {
+      int n = RecordedEdit.indexOf(edit.objects.writes(), read[i]);
+      if (n >= 0 && edit.madeFrom[n] != RecordedEdit.REPLACED) {
+        long oldest = Math.max(0, read[i + 1]);
+        sources[n] = sources[n].and(new Sources(oldest, oldest));
+      }
+    }
+    return sources;
   }
 
   /** What a save in this transaction replaces. It has found no clash, and written nothing yet. */
