@@ -5,6 +5,43 @@ What is left to do is in [open-work.md](open-work.md).
 The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurements](#checks-and-measurements). An entry tells how things stood when it was written, so a bug that it calls open may since have been fixed.
 [The design](../docs/design.md) and [the known issues](../README.md#known-issues) describe today's product.
 
+## Entries of 0.7.0
+
+They are in folders by kind. Where one replaces an entry below, both say so.
+
+### Decided
+
+- [A client in a program that runs short of threads, files or heap](decisions/a-client-in-a-short-program.md)
+- [A table names its records](decisions/a-table-names-its-records.md)
+- [An export refuses to lose an alternative's edits](decisions/an-export-refuses-to-lose-edits.md)
+- [Keelson finds dead links itself](decisions/dead-links.md)
+- [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
+- [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
+- [The library merges by stored field](decisions/merges-by-stored-field.md)
+- [One policy for read errors](decisions/one-policy-for-read-errors.md)
+- [A nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md)
+- [A typed write adds a reference only to what has existed](decisions/references-need-a-target.md)
+- [Spare ids live beside the cache file](decisions/spare-ids-beside-the-cache.md)
+- [Splitting `Tx`, `Session` and `Cache`](decisions/splitting-tx-session-and-cache.md)
+- [A write says what it was made from](decisions/what-a-write-was-made-from.md)
+- [What no node can know](decisions/what-no-node-can-know.md)
+- [Who cannot know, refuses](decisions/who-cannot-know-refuses.md)
+
+### Fixed
+
+- [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)
+- [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
+- [Leaked connections shut the operator out](bugs/leaked-connections-shut-the-operator-out.md)
+- [Moves misjudged the size of a copy](bugs/moves-misjudged-the-size-of-a-copy.md)
+- [Small faults of the set-up, the archives and the object page](bugs/small-faults-of-set-up-and-pages.md)
+- [Three small faults of the codec](bugs/small-faults-of-the-codec.md)
+- [`status` blamed a node for its own slow start](bugs/status-blamed-a-node-for-its-own-start.md)
+
+### Checked and measured
+
+- [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
+- [Where the round trips go](measurements/where-the-round-trips-go.md)
+
 ## Decisions
 
 ### Commit path
