@@ -51,3 +51,15 @@ A client that has heard of no revocation meets nodes 2 and 3, which say that nod
 Revocations that the authority has signed would differ. That was not built: nodes revoke a drained peer by themselves, and so would need the authority's key, whose theft is far worse.
 
 **What to do.** Issue the client's credentials again, into a new folder. **Test:** `RevokedNodesSpeakFirst` is run S.
+
+## An independent check
+
+A model tester who wrote none of this read the arguments, and tried their edges on real processes, at `0692bbfc`.
+
+1. **Sound.** Given (a) to (c), no rule closes it. It covers only a call that has not arrived. A successor whose certificates name no database is refused when its call does arrive, so the stated case needs that proviso.
+2. **Sound, given (b),** which is a choice: a program could be refused until it agrees to go on without its cache file. That would make the case deliberate, and would not remove it. A commit waits only 1 s for the disk, so the case includes a sound disk that stalls for longer just before a crash, which nobody would call a fault. This one was read, not run.
+3. **Sound in part.**
+   - *An original that is put back:* sound. It must serve before `revoke --noted` can reach it, so the operator has to keep workstations away meanwhile.
+   - *A restore after the original is lost:* sound if no folder that can be found lists the name. It does not cover a folder that is read-only, which was passed over, or one that has moved, which `promote` can know and did not say. Nor a name that the rehearsal had heard and forgot at a restart, since it could store that.
+   - *A revoked admin:* a trade and not an impossibility, as the entry admits, and a fair one, since the nodes that missed a revocation are a minority. It does not cover a rehearsal in doubt, which obeyed a revoked admin's `vouch` although its operator has other credentials.
+4. **Outside the model, but not impossible to close.** Nodes that lie were always excluded, and the entry names a design that would work. The test is not run S, though: its nodes 2 and 3 are honest nodes of another database with the same authority, and their certificates say so. So the case needs no stolen key. An operator meets it on going back from a promotion.
