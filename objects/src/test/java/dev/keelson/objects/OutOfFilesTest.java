@@ -40,7 +40,8 @@ class OutOfFilesTest {
       }
       List<FileInputStream> files = Workstation.takeAllDescriptors();
       try {
-        throw new AssertionError("It opened " + new SocketPlatform(options));
+        var _ = new SocketPlatform(options);
+        throw new AssertionError("It was not refused");
       } catch (UnavailableException expected) {
         for (FileInputStream file : files) {
           file.close();
