@@ -47,11 +47,11 @@ By hand, 15 ways to store a reference to nothing were tried in four kinds of tra
 
 ## The changed tests
 
-One check became more lenient than the rules need. `SessionModelTest.checkBase` accepts a null base for any contested part, and its "same change" refusal is not checked against the base. That was not seen mended.
+One check became more lenient than the rules need. `SessionModelTest.checkBase` accepted a null base for any contested part, and its "same change" refusal was not checked against the base. Both are strict again at `55d829b9`.
 
 These were read, and are as strict as the rules allow: `RedoModelTest`, `SessionPropertyTest`, `MergeBaseTest`, `SessionDisplayTest`, `EditorTest`, `ShownVersionsTest`, `UnknownFieldsTest`, `AbsentFieldsTest`, `NestedModel`, `TableMembersTest`, `UnmarkedOldSetsTest`, and the workloads of the audit, the simulation and the torture run.
 
-Not reviewed: Python's tests, `RedoIdsTest`, `HeldIdsTest`, `EntryClashTest`, the rewritten `SessionCopiesTest` and `MemorySessionRestoreTest`, the tests that stored made-up ids, and those that changed with the fix of find 5.
+Not reviewed: Python's tests, `RedoIdsTest`, `HeldIdsTest`, `EntryClashTest`, the rewritten `SessionCopiesTest` and `MemorySessionRestoreTest`, the tests that stored made-up ids, and the others that changed with the fix of find 5.
 
 ## Not tried
 
