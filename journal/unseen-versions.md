@@ -1,6 +1,6 @@
 # Versions that nobody has seen
 
-**Replaced in part.** [For objects, a write now says what it was made from](decisions/what-a-write-was-made-from.md).
+**Replaced in part.** [A plain put now goes by the first display, and `put(ref, from, to)` by its fields](decisions/what-a-write-was-made-from.md).
 
 Four faults of 0.2.0 had one root: a number was taken for something that it was not. This continues [deferred-numbers.md](deferred-numbers.md)
 and [claims-and-editing.md](claims-and-editing.md).

@@ -1,6 +1,6 @@
 # A write says what it was made from
 
-**This holds.** For objects it replaces [the rule of the last display](../unseen-versions.md). Keys and roots keep that rule.
+**This holds.** For plain puts and deletions it replaces [the rule of the last display](../unseen-versions.md). Keys, roots and `modify` keep that rule.
 
 ## The problem
 
@@ -20,7 +20,7 @@ The numbers are the study's, of 10,000 model sessions.
 | A `put` clashes if it changes a field that a colleague changed since the first display | 35 lose an addition. Sound programs are asked in 26% |
 | A `put` clashes if a colleague changed the object at all since then | None wrong. Sound programs that use it are asked in 60% |
 
-The last was chosen. `modify` and the new `put(ref, from, to)` say what their value was made from, and never clash for a display. In `ValveEditorTest`, a dialog beside 20 changes of other fields, and a drag beside 20, cost no question and no refusal.
+The last was chosen. `modify` and the new `put(ref, from, to)` say what their value was made from, so no earlier display counts against them. In `ValveEditorTest`, a dialog beside 20 changes of other fields, and a drag beside 20, cost no question and no refusal.
 
 ## What "first showed" means
 
@@ -51,8 +51,15 @@ So once a colleague has changed a shown object, each later plain `put` of it ask
 
 I first kept only the first version and one bit for "shown in others too", and meant to delete the redo's acceptance of displayed changes. That broke programs for no gain, since such a redo is safe. The table now has the latest version too, only for objects that were shown in several. It also narrows a merge's bases.
 
+## A second wrong guess: `modify` needs no display
+
+The study's rule says that `modify` is made from what it is given, and I first let it never clash for a display. An independent model tester showed that this lost work which 0.6.0 kept. The manual's own `modify(ref, pipe -> pipe.withBore(110))` overwrote a bore that was changed and never displayed. The function is given the new value, but the user who typed 110 was not.
+
+So a `modify` keeps 0.6.0's check: it clashes if the object has changed since the session *last* showed it. A redraw before the edit avoids that, and a redo or a merge ends it. The price is 0.6.0's, one clash for a `modify` beside an undisplayed change. `put(ref, from, to)` checks each field that it sets and stays free, so the counts of `ValveEditorTest` did not change.
+
+- **Its bases are every version from the last shown to the one that it read.** With only the one that it read, `merge` would find that the colleague had changed nothing, and store 110 unasked. So it asks about each field that the colleague changed in between.
+- **`put(ref, from, to)` hides nothing from a later `modify`.** 0.6.0 checked only the first write of an object, since that one clashed. Now the first may take a colleague's change in without a word. So an unsaved value remembers whether anybody was asked, and if not, neither it nor its save counts as a display.
+
 ## What is left
 
 The library cannot check a value from outside the session, one that a `modify` takes from elsewhere, or a plain `put` that undoes the session's own later edit.
-
-The second is a loss against 0.6.0, as that tester showed: `modify(ref, pipe -> pipe.withBore(110))` over a bore that was changed and never displayed used to clash, and now overwrites it. Keeping the rule of the last display for `modify` would close that, at the price of a clash for each `modify` beside an undisplayed change. It has not been tried.

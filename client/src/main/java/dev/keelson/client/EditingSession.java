@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
- * save fail. But a plain {@code put} or a deletion {@linkplain #clashes clashes} if a colleague has
- * changed the object since the session first showed it.
+ * save fail. But a {@code modify} {@linkplain #clashes clashes} if a colleague has changed the object
+ * since the session last showed it, and a plain {@code put} or a deletion since it first did.
  *
  * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
@@ -48,7 +48,7 @@ public interface EditingSession extends AutoCloseable {
    * @param type its stored type, such as {@code Pipe}, {@code Index<String>} or {@code Roots}. It
    *     is empty for plain bytes, and if it can no longer be told.
    * @param versionRead the version that the edit read or, for a plain put or a deletion, the one
-   *     that the session first showed. For an entry, the commit at which that was so.
+   *     that the session showed. For an entry, the commit at which that was so.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
@@ -223,8 +223,11 @@ public interface EditingSession extends AutoCloseable {
    * <p>A plain {@code put} may store a value from any display, however old. So it also clashes if
    * another commit has changed the object since the session <em>first</em> showed it, and so does a
    * deletion. That holds for the life of the session, or of its file: a redraw, a discard, a redo,
-   * a merge and a save do not end it. An alternative forgets its displays when it is closed. {@link
-   * Transaction#modify} is made from what it is given, and never clashes for a display.
+   * a merge and a save do not end it. An alternative forgets its displays when it is closed.
+   *
+   * <p>{@link Transaction#modify} is made from what it is given, but may set a field whose change
+   * the user has not seen. So it clashes if another commit has changed the object since the session
+   * <em>last</em> showed it. A redraw before the edit avoids that, and a redo or a merge ends it.
    *
    * <p>A session remembers up to three million objects, in a 32nd of the heap at most. Past that,
    * any object that it does not remember counts as shown by its first display.

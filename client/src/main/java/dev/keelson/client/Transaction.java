@@ -29,7 +29,8 @@ public interface Transaction extends View, Creator {
 
   /**
    * Replaces an object by a function of its value, and returns the new value. In an edit, this says
-   * that the new value is made from the given one, and not from an earlier display.
+   * that the new value is made from the given one, and not from an earlier display. It still
+   * {@linkplain EditingSession#clashes clashes} over a change that has not been displayed.
    *
    * @throws NoSuchObjectException if it does not exist
    */

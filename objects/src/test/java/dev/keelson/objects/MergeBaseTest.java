@@ -42,7 +42,8 @@ class MergeBaseTest {
     DISPLAY_AFTER_ANOTHER_EDIT,
     EARLIER_EDIT,
     BODY,
-    MODIFY
+    MODIFY,
+    MODIFY_AFTER_A_REDRAW
   }
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
@@ -256,7 +257,7 @@ class MergeBaseTest {
   private static <T> Optional<T> certainSource(List<T> versions, Source source) {
     return switch (source) {
       case DISPLAY, EARLIER_EDIT -> Optional.of(versions.getFirst());
-      case MODIFY -> Optional.of(versions.get(1));
+      case MODIFY_AFTER_A_REDRAW -> Optional.of(versions.get(1));
       default -> Optional.empty();
     };
   }
@@ -273,6 +274,8 @@ class MergeBaseTest {
     bob.write(tx -> tx.put(ref, versions.get(1)));
     if (source == Source.DISPLAY_AFTER_ANOTHER_EDIT) {
       session.write("first", tx -> tx.modify(ref, change));
+    } else if (source == Source.MODIFY_AFTER_A_REDRAW) {
+      session.read(view -> view.get(ref));
     }
     session.write(
         "change",
@@ -280,7 +283,7 @@ class MergeBaseTest {
           if (source == Source.DISPLAY_AFTER_A_CHECK) {
             tx.get(ref);
           }
-          if (source == Source.MODIFY) {
+          if (source == Source.MODIFY || source == Source.MODIFY_AFTER_A_REDRAW) {
             tx.modify(ref, change);
           } else {
             tx.put(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));

@@ -102,6 +102,12 @@ class MergeModelTest {
     private final Set<String> changedByMe = new HashSet<>();
     private final Set<String> changedByThem = new HashSet<>();
 
+    /** The fields that the colleague has changed since a display last showed the stored value. */
+    private final Set<String> undisplayed = new HashSet<>();
+
+    /** Those that were undisplayed at a modify, which may have set them. */
+    private final Set<String> modifiedUnseen = new HashSet<>();
+
     Program(String name, Home home, Supplier<ObjectEditingSession> open, boolean putsPlainly) {
       this.name = name;
       this.home = home;
@@ -130,6 +136,9 @@ class MergeModelTest {
     private void display() {
       shown.add(random.nextInt(4) > 0 ? session.read(view -> view.get(ref)) : lookInAnEdit());
       shownSinceOwnChange.add(shown.getLast());
+      if (additions.isEmpty()) {
+        undisplayed.clear();
+      }
     }
 
     private Stock lookInAnEdit() {
@@ -143,11 +152,17 @@ class MergeModelTest {
       Stock addition = addition(field);
       committed = bob.update(tx -> tx.modify(ref, addition::plus));
       changedByThem.add(field);
+      undisplayed.add(field);
     }
 
     private void edit() {
       String field = pick(FIELDS);
       Stock addition = addition(field);
+      if (additions.isEmpty()) {
+        changedByMe.clear();
+        changedByThem.clear();
+        modifiedUnseen.clear();
+      }
       Consumer<ObjectTransaction> body = tx -> tx.modify(ref, addition::plus);
       int style = random.nextInt(4);
       if (style < 2 && putsPlainly && !shownSinceOwnChange.isEmpty()) {
@@ -171,10 +186,8 @@ class MergeModelTest {
           count("stale");
           return;
         }
-      }
-      if (additions.isEmpty()) {
-        changedByMe.clear();
-        changedByThem.clear();
+      } else if (!shown.isEmpty()) {
+        modifiedUnseen.addAll(undisplayed);
       }
       session.write("count", body);
       additions.add(addition);
@@ -237,7 +250,7 @@ class MergeModelTest {
         return true;
       } catch (KeelsonException e) {
         assertThat(e).as(name).hasMessageContaining("no certain base");
-        assertThat(putsPlainly).as(name).isTrue();
+        assertThat(putsPlainly || !modifiedUnseen.isEmpty()).as(name).isTrue();
         return false;
       }
     }
@@ -255,7 +268,7 @@ class MergeModelTest {
             return keepsMine;
           });
       if (!putsPlainly) {
-        assertThat(chosen.keySet()).as(name).isSubsetOf(changedByMe).isSubsetOf(changedByThem);
+        assertThat(chosen.keySet()).as(name).filteredOn(field -> !modifiedUnseen.contains(field)).isSubsetOf(changedByMe).isSubsetOf(changedByThem);
       }
       Stock sum = expected();
       additions.add(Stock.of(field -> chosen.getOrDefault(field, sum.get(field))).minus(sum));

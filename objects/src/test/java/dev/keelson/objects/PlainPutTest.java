@@ -112,9 +112,10 @@ class PlainPutTest {
   }
 
   @Test
-  void theOtherTwoCallsDoNotClashForADisplay() {
+  void theOtherTwoCallsDoNotClashForAnEarlierDisplay() {
     Pipe dialog = display();
     colleagueLengthens();
+    display();
     widen();
     session.write("OK", tx -> tx.put(pipe, dialog, dialog.withName("riser")));
     assertThat(saved()).isEqualTo(new Pipe("riser", 80, 9));
@@ -237,6 +238,7 @@ class PlainPutTest {
     session = ann.edit(folder.resolve("work"));
     Pipe dialog = display();
     colleagueLengthens();
+    display();
     widen();
     ann.edit(Files.copy(folder.resolve("work"), folder.resolve("copy"))).save();
     put(dialog.withBore(80).withName("riser"));

@@ -56,14 +56,17 @@ class SessionModelTest {
     final Map<Item, Object> writes = new HashMap<>();
     final Map<Item, Long> added = new HashMap<>();
 
-    /** The entries whose committed values it replaced, although the display had shown others. */
+    /** The items whose committed values it replaced, although the display had shown others. */
     final Set<Item> unseen = new HashSet<>();
+
+    /** The place in {@link SessionModelTest#history} at which it ran. */
+    int ranAt;
+
+    /** The same, or the earlier one at which the display had last shown what it wrote. */
+    int restsOn;
 
     @Nullable Item resolves;
     boolean hasBody;
-
-    /** Whether the display may have shown an earlier value of what it wrote. */
-    boolean wasContested;
   }
 
   private static final int SEEDS = Integer.getInteger("keelson.seeds", 4);
@@ -79,6 +82,12 @@ class SessionModelTest {
   private final Map<Item, Object> committed =
       BOB.read(view -> YARD.read(view, SessionYard.items()));
   private final Map<Item, Object> shown = new HashMap<>();
+
+  /** Each state of the database so far. */
+  private final List<Map<Item, Object>> history = new ArrayList<>(List.of(Map.copyOf(committed)));
+
+  /** The place in the history at which each item was last shown, if only beneath an edit. */
+  private final Map<Item, Integer> shownAt = new HashMap<>();
 
   /** The items that others have changed since the session was last up to date with them. */
   private final Set<Item> contested = new HashSet<>();
@@ -227,6 +236,7 @@ class SessionModelTest {
     }
     if (home == Home.ALTERNATIVE) {
       shown.clear();
+      shownAt.clear();
     }
   }
 
@@ -234,7 +244,6 @@ class SessionModelTest {
     Made made = new Made();
     made.hasBody = true;
     Item written = writable();
-    made.wasContested = contested.contains(written);
     Object value = YARD.newValue(written, random);
     List<Item> items = new ArrayList<>(someItems());
     items.add(written);
@@ -243,6 +252,8 @@ class SessionModelTest {
         tx -> {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
+          made.ranAt = now();
+          made.restsOn = now();
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -250,14 +261,26 @@ class SessionModelTest {
           }
         });
     assertAgrees(made.reads, after(edits.size()));
+    if (!made.writes.isEmpty() && !isWritten(written)) {
+      made.restsOn = shownAt.getOrDefault(written, now());
+    }
     if (!made.writes.isEmpty()
-        && written.kind() != Kind.PART
         && !isWritten(written)
-        && shown.containsKey(written)
-        && !shown.get(written).equals(committed.get(written))) {
+        && lastShown(written) instanceof Object last
+        && !last.equals(committed.get(written))) {
       made.unseen.add(written);
     }
     edits.add(made);
+  }
+
+  private @Nullable Object lastShown(Item item) {
+    return item.kind() == Kind.PART && shownAt.get(item) instanceof Integer then
+        ? history.get(then).get(item)
+        : shown.get(item);
+  }
+
+  private int now() {
+    return history.size() - 1;
   }
 
   private void useSum() {
@@ -296,6 +319,9 @@ class SessionModelTest {
     List<Item> items = someItems();
     Map<Item, Object> seen = session.read(view -> YARD.read(view, items));
     assertAgrees(seen, after(edits.size()));
+    for (Item item : seen.keySet()) {
+      shownAt.merge(item, firstWriter(item) instanceof Made first ? first.ranAt : now(), Math::max);
+    }
     seen.keySet().removeIf(this::isWritten);
     shown.putAll(seen);
     if (edits.isEmpty()) {
@@ -361,9 +387,11 @@ class SessionModelTest {
               checkBase(item, base);
               return part;
             });
+        shownAt.put(item, now());
       } catch (KeelsonException refused) {
         assertThat(refused).hasMessageContaining("same change");
         assertThat(part.span()).isEqualTo(((Part) mine).span()).isEqualTo(((Part) theirs).span());
+        assertThat(sources(item, false)).isNotEmpty().noneMatch(base -> base.span().equals(part.span()));
         return true;
       }
     } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {
@@ -383,6 +411,8 @@ class SessionModelTest {
     }
     Made made = new Made();
     made.resolves = item;
+    made.ranAt = now();
+    made.restsOn = now();
     made.reads.put(item, theirs);
     if (isWritten(item) || !merged.equals(theirs)) {
       made.writes.put(item, merged);
@@ -406,6 +436,7 @@ class SessionModelTest {
     if (number != Commit.NONE) {
       for (Item item : SessionYard.items().stream().filter(this::isWritten).toList()) {
         shown.replace(item, committed.get(item));
+        shownAt.replace(item, now());
         contested.remove(item);
       }
     }
@@ -443,35 +474,43 @@ class SessionModelTest {
     return items;
   }
 
-  /**
-   * Every body reads what it writes, so the base is what the first of them read. There is none if
-   * the session has also seen another value.
-   */
+  /** The base is null only if mine may come from two values, and is otherwise the one value. */
   private void checkBase(Item item, @Nullable Part base) {
-    Made first =
-        edits.stream()
-            .filter(made -> made.writes.containsKey(item))
-            .reduce((earlier, later) -> later.resolves == null ? earlier : later)
-            .orElse(null);
-    if (first == null) {
-      return;
+    if (isWritten(item) && base == null) {
+      assertThat(sources(item, true)).hasSizeGreaterThan(1);
+    } else if (isWritten(item)) {
+      assertThat(sources(item, false)).containsExactly(base);
     }
-    Part read = (Part) SessionYard.valueIn(first.reads, item);
-    if (!first.wasContested) {
-      assertThat(base).isEqualTo(read);
-    }
-    List<Part> seen = new ArrayList<>();
-    for (Made made : edits.subList(0, edits.indexOf(first) + 1)) {
+  }
+
+  /**
+   * The values that a part has had from when the display or an edit read it until its first write.
+   *
+   * @param countsQueries whether an edit's query has read it, as it may have
+   */
+  private Set<Part> sources(Item item, boolean countsQueries) {
+    Made first = Objects.requireNonNull(firstWriter(item));
+    int oldest = first.restsOn;
+    for (Made made : edits.subList(0, edits.indexOf(first) + 1).reversed()) {
+      if (made.reads.containsKey(item)
+          || (countsQueries && made.reads.containsKey(new Item(Kind.FOUND, item.n())))) {
+        oldest = Math.min(oldest, made.ranAt);
+      }
       if (item.equals(made.resolves)) {
-        seen.clear();
-      }
-      if (made.reads.get(item) instanceof Part part) {
-        seen.add(part);
+        break;
       }
     }
-    if (base != null) {
-      assertThat(seen).containsOnly(base);
-    }
+    return history.subList(oldest, first.ranAt + 1).stream()
+        .map(state -> (Part) SessionYard.valueIn(state, item))
+        .collect(Collectors.toSet());
+  }
+
+  /** The last edit that merged an item, or else the first that wrote it. */
+  private @Nullable Made firstWriter(Item item) {
+    return edits.stream()
+        .filter(made -> made.writes.containsKey(item))
+        .reduce((earlier, later) -> later.resolves == null ? earlier : later)
+        .orElse(null);
   }
 
   /** The database with the first so many edits laid over it. */
@@ -487,6 +526,7 @@ class SessionModelTest {
   private void onCommit(long number, Map<Item, Object> values) {
     beforeLastCommit = Map.copyOf(committed);
     committed.putAll(values);
+    history.add(Map.copyOf(committed));
     lastCommit = committed.equals(beforeLastCommit) ? 0 : number;
   }
 

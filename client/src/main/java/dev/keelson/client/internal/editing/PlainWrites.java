@@ -14,11 +14,13 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes an edit's plain puts and deletions rest on the versions that the session first showed.
+ * Makes an edit's writes rest on the versions that the session showed. The version that the edit
+ * has read is lowered to that one, so it clashes if there is a later one.
  *
- * <p>Such a write does not say what it was made from, and the program may have kept any value that
- * it was ever shown. So the version that the edit has read is lowered to the first that was shown,
- * and the edit clashes if there is a later one. A {@code modify} rests on what it read.
+ * <p>A plain put or a deletion does not say what it was made from, and the program may have kept any
+ * value that it was ever shown: it rests on the first. A {@code modify} is given the present value,
+ * but may set a field whose change the user has not seen: it rests on the last. A {@code put(ref,
+ * from, to)} has checked each field that it sets, and rests on what it read.
  */
 final class PlainWrites {
   /** See {@code RecordedEdit.replaced}. */
@@ -104,6 +106,7 @@ final class PlainWrites {
     long id = write.id();
     long read = replaced[n];
     OptionalLong shown = state.shownVersions.of(id);
+    UnsavedObjects.State unsaved = earlier.objects.latest(id);
     long known;
     if (write.kind() == Write.Kind.DELETE) {
       // A deletion stores no old value, so a redo on the user's word is enough.
@@ -112,20 +115,26 @@ final class PlainWrites {
           read <= accepted.versionOf(whole)
               || (isWrittenAgain(id) && state.shownVersions.hasShown(id, read));
       known = isAccepted ? read : shown.orElse(read);
-    } else if (!isPlainPut(write) || fromOwnReads.contains(id)) {
+    } else if (host.draft.wasOnlyPutChecked(id)) {
       return read;
+    } else if (!isPlainPut(write) || fromOwnReads.contains(id)) {
+      known =
+          unsaved == null || unsaved.isUnasked()
+              ? Math.max(accepted.versionOf(id), state.shownVersions.lastOf(id).orElse(read))
+              : read;
     } else if (isWrittenAgain(id) && read > readBefore.getOrDefault(id, read)) {
       throw cannotRedo(id);
     } else {
       known = shown.orElse(read);
     }
     // An unsaved value has the colleagues' changes up to the version that it replaces.
-    UnsavedObjects.State unsaved = earlier.objects.latest(id);
     if (known >= (unsaved == null ? read : Math.min(read, unsaved.state().replaces))) {
       return read;
     }
     boolean mayUseRead =
-        unsaved == null && write.kind() == Write.Kind.PUT && host.draft.wasReadByBody(id);
+        unsaved == null
+            && write.kind() != Write.Kind.DELETE
+            && (!isPlainPut(write) || host.draft.wasReadByBody(id));
     long latest = mayUseRead ? read : Math.min(read, state.shownVersions.newestOf(id));
     madeFrom[n] = known <= 0 ? RecordedEdit.NO_BASE : latest;
     return known;

@@ -28,9 +28,10 @@ final class SaveOutcomes {
   /** A display may resolve a doubt at the same time as the holder of the lock. */
   synchronized void onSaved(SaveAttempt save, long number) {
     if (save.isUndecided()) {
-      state.log = new EditLog(state.log.cache);
+      EditLog saved = state.log;
+      state.log = new EditLog(saved.cache);
       save.state = new SaveAttempt.Committed(number);
-      state.shownVersions.onSaved(save, number);
+      state.shownVersions.onSaved(save, number, saved.objects::isUnasked);
       state.shownEntries.onSaved(save, number);
     }
   }

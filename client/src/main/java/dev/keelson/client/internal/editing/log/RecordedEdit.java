@@ -62,8 +62,8 @@ public final class RecordedEdit implements Edit {
   final long[] replaced;
 
   /**
-   * For each write, {@link #REPLACED} unless it is a plain one over a later version than the
-   * session first showed. Then it is {@link #NO_BASE}, or the latest version that its value can
+   * For each write, {@link #REPLACED} unless it is over a later version than the display that it
+   * rests on. Then it is {@link #NO_BASE}, or the latest version that its value can
    * come from, apart from those beneath an unsaved value. The version that it has read is the
    * earliest.
    */

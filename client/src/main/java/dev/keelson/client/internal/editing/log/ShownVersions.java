@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +101,13 @@ public final class ShownVersions {
     return hasForgotten ? Long.MAX_VALUE : last(id);
   }
 
+  /** Any version after this number is a colleague's change that has not been shown. */
+  public synchronized OptionalLong lastOf(long id) {
+    return later.get(id) instanceof Long version ? OptionalLong.of(version) : of(id);
+  }
+
   private long last(long id) {
-    return later.get(id) instanceof Long version ? version : of(id).orElse(0);
+    return lastOf(id).orElse(0);
   }
 
   /** Notes a version that was shown, and that was still current at a commit. */
@@ -175,10 +181,17 @@ public final class ShownVersions {
     hasForgotten |= display.hasForgotten;
   }
 
-  /** See {@link SaveAttempt#countsAsShown}. */
-  public synchronized void onSaved(SaveAttempt save, long commit) {
+  /**
+   * See {@link SaveAttempt#countsAsShown}. A save stays news if it has a colleague's change that
+   * was neither shown nor asked about.
+   */
+  public synchronized void onSaved(SaveAttempt save, long commit, LongPredicate isUnasked) {
     for (int i = 0; i < save.replaced.ids().length; i++) {
-      onSaved(save.replaced.ids()[i], save.replaced.versions()[i], commit);
+      long id = save.replaced.ids()[i];
+      long replaced = save.replaced.versions()[i];
+      if (hasShown(id, replaced) || !isUnasked.test(id)) {
+        onSaved(id, replaced, commit);
+      }
     }
   }
 

@@ -22,6 +22,8 @@ public final class UnsavedObjects {
    * @param position the edit's place in the log
    * @param kind how it will be committed, given the writes before it
    * @param sources the committed versions of which a display of it may show something
+   * @param isUnasked whether the edits came to rest on the version that they replace without a
+   *     clash, a redo or a merge, so that only a display can have told the user of it
    */
   public record State(
       long edit,
@@ -31,6 +33,7 @@ public final class UnsavedObjects {
       OverlayView.Written state,
       boolean created,
       Sources sources,
+      boolean isUnasked,
       @Nullable State previous)
       implements Draft.Unsaved {}
 
@@ -56,6 +59,11 @@ public final class UnsavedObjects {
 
   public boolean isCreated(long id) {
     return latest.get(id) instanceof State state && state.created;
+  }
+
+  /** See {@link State#isUnasked}. */
+  public boolean isUnasked(long id) {
+    return latest.get(id) instanceof State state && state.isUnasked;
   }
 
   public boolean isDeleted(long id) {
@@ -97,6 +105,10 @@ public final class UnsavedObjects {
       long replaces = edit.replaced[i];
       boolean created = edit.objects.created().contains(write.id());
       Sources sources = ownSources[i];
+      boolean isUnasked =
+          edit.origin == Step.Origin.MADE
+              && edit.madeFrom[i] == RecordedEdit.REPLACED
+              && (previous == null ? kind != Write.Kind.BLIND : previous.isUnasked);
       if (previous != null) {
         previous.state.dropDecoded();
       }
@@ -113,7 +125,7 @@ public final class UnsavedObjects {
           new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
       latest.put(
           write.id(),
-          new State(edit.serial, position, kind, write.value(), state, created, sources, previous));
+          new State(edit.serial, position, kind, write.value(), state, created, sources, isUnasked, previous));
     }
   }
 
