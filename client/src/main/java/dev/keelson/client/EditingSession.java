@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A person's unsaved work. It is a list of edits, each with what it read and wrote, that {@link
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
- * save fail. But a {@code modify} {@linkplain #clashes clashes} if a colleague has changed the object
- * since the session last showed it, and a plain {@code put} or a deletion since it first did.
+ * save fail. But a {@code modify} {@linkplain #clashes clashes} if a colleague has changed the
+ * object since the session last showed it, and a plain {@code put} or a deletion since it first
+ * did.
  *
  * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a

@@ -268,7 +268,11 @@ class MergeModelTest {
             return keepsMine;
           });
       if (!putsPlainly) {
-        assertThat(chosen.keySet()).as(name).filteredOn(field -> !modifiedUnseen.contains(field)).isSubsetOf(changedByMe).isSubsetOf(changedByThem);
+        assertThat(chosen.keySet())
+            .as(name)
+            .filteredOn(field -> !modifiedUnseen.contains(field))
+            .isSubsetOf(changedByMe)
+            .isSubsetOf(changedByThem);
       }
       Stock sum = expected();
       additions.add(Stock.of(field -> chosen.getOrDefault(field, sum.get(field))).minus(sum));

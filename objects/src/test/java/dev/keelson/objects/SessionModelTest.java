@@ -391,7 +391,9 @@ class SessionModelTest {
       } catch (KeelsonException refused) {
         assertThat(refused).hasMessageContaining("same change");
         assertThat(part.span()).isEqualTo(((Part) mine).span()).isEqualTo(((Part) theirs).span());
-        assertThat(sources(item, false)).isNotEmpty().noneMatch(base -> base.span().equals(part.span()));
+        assertThat(sources(item, false))
+            .isNotEmpty()
+            .noneMatch(base -> base.span().equals(part.span()));
         return true;
       }
     } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Makes an edit's writes rest on the versions that the session showed. The version that the edit
  * has read is lowered to that one, so it clashes if there is a later one.
  *
- * <p>A plain put or a deletion does not say what it was made from, and the program may have kept any
- * value that it was ever shown: it rests on the first. A {@code modify} is given the present value,
- * but may set a field whose change the user has not seen: it rests on the last. A {@code put(ref,
- * from, to)} has checked each field that it sets, and rests on what it read.
+ * <p>A plain put or a deletion does not say what it was made from, and the program may have kept
+ * any value that it was ever shown: it rests on the first. A {@code modify} is given the present
+ * value, but may set a field whose change the user has not seen: it rests on the last. A {@code
+ * put(ref, from, to)} has checked each field that it sets, and rests on what it read.
  */
 final class PlainWrites {
   /** See {@code RecordedEdit.replaced}. */

@@ -63,9 +63,8 @@ public final class RecordedEdit implements Edit {
 
   /**
    * For each write, {@link #REPLACED} unless it is over a later version than the display that it
-   * rests on. Then it is {@link #NO_BASE}, or the latest version that its value can
-   * come from, apart from those beneath an unsaved value. The version that it has read is the
-   * earliest.
+   * rests on. Then it is {@link #NO_BASE}, or the latest version that its value can come from,
+   * apart from those beneath an unsaved value. The version that it has read is the earliest.
    */
   final long[] madeFrom;
 

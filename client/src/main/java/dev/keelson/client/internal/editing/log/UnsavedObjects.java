@@ -125,7 +125,16 @@ public final class UnsavedObjects {
           new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
       latest.put(
           write.id(),
-          new State(edit.serial, position, kind, write.value(), state, created, sources, isUnasked, previous));
+          new State(
+              edit.serial,
+              position,
+              kind,
+              write.value(),
+              state,
+              created,
+              sources,
+              isUnasked,
+              previous));
     }
   }
 
