@@ -30,6 +30,12 @@ Once one had saved, an id named two objects. A held `Ref` showed the stranger, a
 - **The inode in the session's file.** Every rewrite of it, and every move to another disk, would cost the ids.
 - **Comparing the time of the last change too.** It would catch most files that are restored in place. But a crash between a write and the resetting of that time would leave a laptop without ids.
 
+## Ids move before the saved edits go
+
+An independent model tester found an offline edit that could only be discarded, although it had never seen the other copy's save. It referred to an object of an earlier edit, which both copies had.
+Ids were not moved while that saved edit was in the log. Discarding it made the later edit rest on the committed object, and so look as if it had seen the save.
+Now ids also move beside saved edits: on opening, and at the start of such a discard. Ignoring the edit's newest read instead was not safe, since a nested read can be newer than its snapshot.
+
 ## What remains
 
 A cloned disk, or `NAME.ids` restored over itself, still collides. An edit that was made offline, or by an earlier release, after its session may have seen the other object cannot be renumbered for certain. It can only be discarded. `SessionCopiesTest` has each case.

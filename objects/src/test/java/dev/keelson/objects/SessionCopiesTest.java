@@ -196,6 +196,41 @@ class SessionCopiesTest {
     assertIsRefused(late, Call.EDIT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOfflineEditOnTopOfWhatTheCloneHasSavedGetsOtherIds(boolean opensFirst) throws IOException {
+    prepareLaptop();
+    offline(laptop(), "file", session -> valves.add(session.update("1", SessionCopiesTest::valve)));
+    Files.copy(folder.resolve("file"), folder.resolve("copy"));
+    byte[] clone = Files.readAllBytes(spareIds());
+    List<Ref<Deck>> decks = new ArrayList<>();
+    for (String name : List.of("file", "copy")) {
+      Files.write(spareIds(), clone);
+      offline(
+          laptop(),
+          name,
+          each -> decks.add(each.update(name, tx -> tx.create(new Deck(name, valves)))));
+    }
+    assertThat(decks.getFirst()).isEqualTo(decks.getLast());
+    ObjectEditingSession early = opensFirst ? ann.edit(folder.resolve("copy")) : null;
+    ann.edit(folder.resolve("file")).save();
+
+    try (var late = early != null ? early : ann.edit(folder.resolve("copy"))) {
+      Clash saved = late.clashes().getFirst();
+      assertThat(saved.isSavedCopy()).isTrue();
+      assertThat(late.discard(saved.edit())).hasSize(1);
+      if (opensFirst) {
+        assertIsRefused(late, Call.READ);
+      }
+    }
+    ObjectEditingSession reopened = ann.edit(folder.resolve("copy"));
+    assertThat(reopened.clashes()).isEmpty();
+    Ref<Deck> moved = Ref.of(Deck.class, reopened.edits().getFirst().written()[0]);
+    reopened.save();
+    assertThat(bob.<List<Deck>>read(view -> view.getAll(List.of(decks.getFirst(), moved))))
+        .containsExactly(new Deck("file", valves), new Deck("copy", valves));
+  }
+
   @Test
   void noMergeRunsOnceAnIdIsTaken() throws IOException {
     editTwoCopiesOffline(true, SessionCopiesTest::valve);

@@ -32,6 +32,8 @@ final class Copies {
    * exist, and the other edits go on from there.
    */
   static List<Edit> discardSaved(SessionState state, RecordedEdit first) {
+    // Afterwards the other edits rest on the copy's save, and seem to have seen it.
+    moveTakenIdsIfCertain(state);
     EditLog log = state.log;
     Set<RecordedEdit> dropped = new LinkedHashSet<>();
     Withdrawn withdrawn = new Withdrawn();
@@ -69,7 +71,9 @@ final class Copies {
     return List.copyOf(dropped);
   }
 
-  /** For a file that has just been opened, so that the program holds none of its ids. */
+  /**
+   * If the program may hold such an id, the session runs no more of its code: see {@link TakenIds}.
+   */
   static void moveTakenIdsIfCertain(SessionState state) {
     EditLog log = state.log;
     long[] created = log.objects.ids().filter(log.objects::isCreated).toArray();
@@ -89,7 +93,7 @@ final class Copies {
   /** Returns why it cannot. The clashes then stay. */
   private static Optional<String> tryToMove(SessionState state) {
     List<Clash> clashes = state.findClashes();
-    if (clashes.stream().anyMatch(clash -> clash.isSavedCopy() || showsUnrecordedSave(clash))) {
+    if (clashes.stream().anyMatch(Copies::showsUnrecordedSave)) {
       return Optional.of(SessionState.SAVED_FROM_A_COPY);
     }
     List<Clash> taken =

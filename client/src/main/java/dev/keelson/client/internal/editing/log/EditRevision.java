@@ -141,6 +141,7 @@ public final class EditRevision {
     edit.identity = original.identity;
     edit.rebases = rebases;
     edit.putsFromOwnReads = original.putsFromOwnReads;
+    edit.isSavedByCopy = original.isSavedByCopy && rebases == original.rebases;
     edit.newestShown = rebases == original.rebases ? original.newestShown : Long.MAX_VALUE;
     return edit;
   }
