@@ -167,6 +167,14 @@ public final class Undo implements Function<Tx, Boolean> {
         Arrays.stream(ids), indexes.stream().mapToLong(difference -> difference.index.root()));
   }
 
+  /** The objects that the commit made a root or an entry lead to. */
+  public LongStream targetsOfLaterValues() {
+    return Stream.concat(
+            roots.stream().map(RootChange::after).filter(Objects::nonNull),
+            indexes.stream().flatMap(difference -> difference.after().values().stream()))
+        .mapToLong(id -> id);
+  }
+
   /**
    * All that an undo needs of a value that the commit left. An ordinary object's is only compared,
    * so a digest will do, and an undo then takes no more memory than a commit of the earlier values.
@@ -217,10 +225,10 @@ public final class Undo implements Function<Tx, Boolean> {
     try {
       tx.keepTables(true);
     } catch (ConstraintException e) {
-      throw refusal(e, e.members());
+      throw refusal(commit, e, e.members());
     } catch (NoSuchObjectException | IllegalArgumentException e) {
       // A member's table has been dropped, or its earlier value does not fit a later index.
-      throw refusal(e, List.of());
+      throw refusal(commit, e, List.of());
     }
     List<Long> laterMembers = tables.dropCreated(tx);
     if (!laterMembers.isEmpty()) {
@@ -230,7 +238,9 @@ public final class Undo implements Function<Tx, Boolean> {
     return true;
   }
 
-  private UndoRefusedException refusal(RuntimeException cause, List<Long> inTheWay) {
+  /** A refusal for what the tables have thrown. */
+  public static UndoRefusedException refusal(
+      long commit, RuntimeException cause, List<Long> inTheWay) {
     var refusal = new UndoRefusedException(commit, String.valueOf(cause.getMessage()), inTheWay);
     refusal.initCause(cause);
     return refusal;

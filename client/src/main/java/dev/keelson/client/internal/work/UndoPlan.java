@@ -13,8 +13,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -27,8 +25,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 public final class UndoPlan {
-  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
-
   private UndoPlan() {}
 
   /**
@@ -102,8 +98,7 @@ public final class UndoPlan {
     long commit = later;
     boolean isReversed = false;
     while (commit > earlier) {
-      Matcher undo = UNDO.matcher(messages.apply(commit));
-      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+      long undone = UndoCommits.undoneBy(messages.apply(commit));
       commit = undone < commit ? undone : 0;
       isReversed = !isReversed;
     }
