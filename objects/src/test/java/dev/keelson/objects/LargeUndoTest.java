@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,6 +200,33 @@ class LargeUndoTest {
   }
 
   @Test
+  void replacementsThatTookOverKeysAndEntriesGoAsTheOriginalsReturn() {
+    draw(new Random(8));
+    long mistake =
+        db.write(
+            tx -> {
+              drawings.forEach(tx::delete);
+              for (int i = 0; i < DRAWINGS; i++) {
+                Ref<Drawing> next = table.create(tx, drawing("D-" + i, List.of(), 1));
+                register.put(tx, "D-" + i, next);
+                tx.setRoot(COVER, next);
+              }
+            });
+    State before = stateAt(mistake - 1);
+    State after = stateAt(mistake);
+    long last = db.history().undo(mistake);
+    for (long part = mistake + 1; part < last; part++) {
+      assertIsBetween(stateAt(part), before, after);
+    }
+    assertThat(stateAt(last)).isEqualTo(before);
+
+    // Undoing the last parts leaves what a crash would have.
+    db.history().undo(last);
+    db.history().undo(last - 1);
+    assertThat(stateAt(db.history().undo(mistake))).isEqualTo(before);
+  }
+
+  @Test
   void aCycleOfDeclaredReferencesThatNoTransactionHoldsIsRefused() {
     draw(new Random(6));
     for (int i = 0; i < DRAWINGS; i++) {
@@ -232,7 +260,7 @@ class LargeUndoTest {
     }
   }
 
-  /** Every drawing is in one of two states, and the structures have not changed yet. */
+  /** Everything is in one of two states, nothing dangles, and the sum has not changed yet. */
   private static void assertIsBetween(State state, State before, State after) {
     state.drawings.forEach(
         (ref, summary) ->
@@ -241,7 +269,16 @@ class LargeUndoTest {
         .containsAll(before.drawings.keySet().stream().filter(after.drawings::containsKey).toList())
         .containsAll(state.entries.values())
         .contains(state.cover.orElseThrow());
-    assertThat(state).isEqualTo(new State(state.drawings, after.entries, after.cover, after.total));
+    Stream.of(state, before, after)
+        .flatMap(each -> each.entries.keySet().stream())
+        .forEach(
+            key ->
+                assertThat(Optional.ofNullable(state.entries.get(key)))
+                    .isIn(
+                        Optional.ofNullable(before.entries.get(key)),
+                        Optional.ofNullable(after.entries.get(key))));
+    assertThat(state.cover).isIn(before.cover, after.cover);
+    assertThat(state.total).isEqualTo(after.total);
   }
 
   /** Also checks the constraints, and the table's indexes against its members. */

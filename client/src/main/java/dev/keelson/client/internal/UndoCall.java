@@ -1,10 +1,12 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.Claim;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History.Change;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LockedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
@@ -12,6 +14,7 @@ import dev.keelson.client.internal.UndoParts.Part;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.table.UndoCommits;
+import dev.keelson.client.internal.txn.ClientClaims;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
@@ -27,9 +30,13 @@ import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -55,6 +62,9 @@ final class UndoCall {
 
   /** The parts that have been committed, by this call or an earlier one. */
   private final List<Long> committed = new ArrayList<>();
+
+  /** The objects that the commit created, and that those parts have deleted. */
+  private final Set<Long> gone = new HashSet<>();
 
   private long earlierBytes;
 
@@ -109,7 +119,7 @@ final class UndoCall {
     if (earlierBytes > reads.cache().budget.changesBytes) {
       changes = fetch(ids, Limits.TRANSACTION_BYTES);
     }
-    return update(bodyFor(changes));
+    return update(bodyFor(changes, id -> false));
   }
 
   /** Keeps nothing if the earlier values exceed the room, but still finds out whether they fit. */
@@ -144,15 +154,17 @@ final class UndoCall {
       try (Snapshot now = PastView.open(reads, reads.newest())) {
         parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()));
       }
-      rehearse(plan, plan.structures());
+      checkUnclaimed(plan);
+      rehearse(plan, bodyFor(plan.structures(), gone::contains));
+      Undo links = plan.links();
       for (Part part : parts) {
         if (part.isHeavy()) {
-          rehearse(plan, changesOf(plan, part, parts));
+          rehearse(plan, bodyFor(plan, links, part, parts));
         }
       }
       int count = committed.size() + parts.size();
       for (int i = 0; i < parts.size(); i++) {
-        Function<Tx, Boolean> body = bodyFor(changesOf(plan, parts.get(i), parts));
+        Function<Tx, Boolean> body = bodyFor(plan, links, parts.get(i), parts);
         String message = UndoCommits.messageOfPart(commit, count - parts.size() + i + 1, count);
         long number =
             update(
@@ -172,39 +184,46 @@ final class UndoCall {
   private LongStream objectsPutBackBy(long now) {
     committed.addAll(
         UndoCommits.partsMade(commit, log.after(commit).takeWhile(each -> each.number() <= now)));
-    return committed.stream()
-        .flatMapToLong(part -> Arrays.stream(ClientHistory.changedBy(log.record(part))));
+    List<CommitRecord> records = committed.stream().map(log::record).toList();
+    records.forEach(part -> Arrays.stream(part.deleted()).forEach(gone::add));
+    return records.stream().flatMapToLong(part -> Arrays.stream(ClientHistory.changedBy(part)));
   }
 
-  private static List<Change> changesOf(UndoParts plan, Part part, List<Part> parts) {
-    List<Change> changes = new ArrayList<>(plan.changesOf(part));
-    if (part.equals(parts.getLast())) {
-      changes.addAll(plan.structures());
-    }
-    return changes;
-  }
-
-  /** Throws what a part would, without committing it. Earlier parts will move pending objects. */
-  private void rehearse(UndoParts plan, List<Change> changes) {
-    try {
-      update(
-          bodyFor(changes)
-              .andThen(
-                  unused -> {
-                    throw new Stop();
-                  }));
-    } catch (Stop e) {
-      // Nothing is in its way.
-    } catch (LimitExceededException e) {
-      throw plan.tooLarge(changes.size() + " objects that indexes or constraints tie together");
-    } catch (UndoRefusedException e) {
-      if (e.objects().isEmpty() || !e.objects().stream().allMatch(plan::isPending)) {
-        throw e;
+  /** A lock, which is brief, is met only by the part that it stops. */
+  private void checkUnclaimed(UndoParts plan) {
+    ClientClaims claims = client.transactions.claims;
+    Set<Long> own = claims.list(true).stream().map(Claim::number).collect(Collectors.toSet());
+    for (Claim claim : claims.list(false)) {
+      if (!own.contains(claim.number()) && claim.brokenBy().isEmpty()) {
+        for (long id : claims.objectsOf(claim.number())) {
+          if (plan.isPending(id)) {
+            throw new LockedException(
+                "Object %d is claimed by %s, as \"%s\" (claim %d)"
+                    .formatted(id, claim.holder(), claim.name(), claim.number()));
+          }
+        }
       }
     }
   }
 
-  private Function<Tx, Boolean> bodyFor(List<Change> changes) {
+  private Function<Tx, Boolean> bodyFor(UndoParts plan, Undo links, Part part, List<Part> parts) {
+    List<Change> changes = new ArrayList<>(plan.changesOf(part));
+    Set<Long> created = plan.createdIn(part);
+    if (part.equals(parts.getLast())) {
+      changes.addAll(plan.structures());
+      return bodyFor(
+          changes, id -> gone.contains(id) || (plan.wasCreated(id) && !created.contains(id)));
+    }
+    Function<Tx, Boolean> objects = bodyFor(changes, id -> false);
+    return tx -> {
+      if (!created.isEmpty()) {
+        links.revertLinksTo(tx, created::contains);
+      }
+      return objects.apply(tx);
+    };
+  }
+
+  private Function<Tx, Boolean> bodyFor(List<Change> changes, LongPredicate isUnlinked) {
     return UndoPlan.of(
         commit,
         record.message(),
@@ -212,7 +231,27 @@ final class UndoCall {
         books,
         new Alternatives(client.transactions, reads.cache()),
         later -> log.record(later).message(),
-        UndoCommits.search(commit, log::after));
+        UndoCommits.search(commit, log::after),
+        isUnlinked);
+  }
+
+  /** Throws what a part would, without committing it. Earlier parts will move pending objects. */
+  private void rehearse(UndoParts plan, Function<Tx, Boolean> body) {
+    try {
+      update(
+          body.andThen(
+              unused -> {
+                throw new Stop();
+              }));
+    } catch (Stop e) {
+      // Nothing is in its way.
+    } catch (LimitExceededException e) {
+      throw plan.tooLarge("objects and entries that depend on each other");
+    } catch (UndoRefusedException e) {
+      if (e.objects().isEmpty() || !e.objects().stream().allMatch(plan::isPending)) {
+        throw e;
+      }
+    }
   }
 
   private long update(Function<Tx, Boolean> body) {

@@ -24,8 +24,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  * constraints. It keeps no object's value.
  *
  * <p>Deleted objects return first, then replaced ones, and then created ones go, unless a
- * constraint needs another order. The last part also has the <i>structures</i>: all that the commit
- * did to roots, indexes, sets, sums, tables' definitions and alternatives. So none of those ever
- * leads to an object that the undo has yet to bring back, or has deleted.
+ * constraint needs another order. A root or an entry that leads to a created object is put back as
+ * that goes. The last part has the rest of the <i>structures</i>: all that the commit did to roots,
+ * indexes, sets, sums, tables' definitions and alternatives. So none of those ever leads to an
+ * object that the undo has yet to bring back, or has deleted.
  */
 final class UndoParts {
   private static final long MOST_PART_BYTES = Limits.TRANSACTION_BYTES / 4;
@@ -158,6 +161,20 @@ final class UndoParts {
     return ChangeList.inOrder(structures);
   }
 
+  /** The undo of the structures, for its roots and entries. */
+  Undo links() {
+    return new Undo(commit, "", structures(), () -> false);
+  }
+
+  /** The objects that a part deletes. */
+  Set<Long> createdIn(Part part) {
+    return Arrays.stream(part.ids).filter(this::wasCreated).boxed().collect(Collectors.toSet());
+  }
+
+  boolean wasCreated(long id) {
+    return isPending(id) && pending(id).wasCreated;
+  }
+
   boolean isPending(long id) {
     return pending.containsKey(id);
   }
@@ -186,14 +203,31 @@ final class UndoParts {
     } catch (NoSuchObjectException | IllegalArgumentException e) {
       throw Undo.refusal(commit, e, List.of());
     }
-    new Undo(commit, "", structures(), () -> false)
-        .targetsOfLaterValues()
-        .filter(id -> isPending(id) && pending(id).wasCreated)
-        .forEach(id -> pending(id).needs.add(last));
+    orderLinks();
     pending.values().stream()
         .sorted(Comparator.comparingInt(Pending::turn))
         .forEach(last.needs::add);
     return pack(DependencyOrder.groups(List.of(last), object -> object.needs));
+  }
+
+  private void orderLinks() {
+    Undo links = links();
+    Set<Long> ofStructures = structures.stream().map(Change::id).collect(Collectors.toSet());
+    links.forEachLink(
+        (earlier, later) -> {
+          if (wasCreated(later)) {
+            Pending object = pending(later);
+            object.weight += KEY_BYTES;
+            if (isPending(earlier) || ofStructures.contains(earlier)) {
+              object.needs.add(pending.getOrDefault(earlier, last));
+            }
+          }
+        });
+    if (links.hasUnknownLinks()) {
+      pending.values().stream()
+          .filter(object -> object.wasCreated)
+          .forEach(object -> object.needs.add(last));
+    }
   }
 
   private void checkUnchanged(long now, Supplier<LongStream> done) {
@@ -229,7 +263,7 @@ final class UndoParts {
         change -> {
           Pending object = pending(change.id());
           int keys = constraints.add(object.id, object.table, change.before());
-          object.wasCreated = change.before() == null;
+          object.wasCreated = change.before() == null && object.fingerprint != null;
           object.earlierBytes = ChangeList.lengthOf(change.before());
           object.weight +=
               object.earlierBytes + (long) KEY_BYTES * Math.max(keys, object.table == 0 ? 0 : 1);

@@ -66,6 +66,7 @@ class KnownBugsTest {
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
         "SnapshotOnOneDisk",
+        "UndoOfLargeDeletion",
         "UploadOnACloggedLinkLosesLock"
       })
   @Execution(ExecutionMode.CONCURRENT)

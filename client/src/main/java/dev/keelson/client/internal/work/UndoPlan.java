@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -33,6 +34,7 @@ public final class UndoPlan {
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
    * @param messages gives those of later commits
+   * @param isUnlinked as {@link Undo#skipLinksTo} takes it
    */
   public static Function<Tx, Boolean> of(
       long commit,
@@ -41,7 +43,8 @@ public final class UndoPlan {
       Bookkeeping books,
       Alternatives all,
       LongFunction<String> messages,
-      BooleanSupplier wasEverUndone) {
+      BooleanSupplier wasEverUndone,
+      LongPredicate isUnlinked) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -60,6 +63,7 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
+    undo.skipLinksTo(isUnlinked);
     undo.written()
         .forEach(
             id -> {
