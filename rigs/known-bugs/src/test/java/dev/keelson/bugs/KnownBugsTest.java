@@ -61,6 +61,7 @@ class KnownBugsTest {
       strings = {
         "ClosedSnapshotIsPinnedAgain",
         "DownloadOnACloggedLinkLosesLock",
+        "ImportOfManyRoots",
         "IndexOutgrowsItsShare",
         "OriginalReturnsWithItsName",
         "OriginalReturnsWithinReach",
