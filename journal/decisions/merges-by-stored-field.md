@@ -33,3 +33,7 @@ The numbers are the study's, of 10,000 model sessions.
 - **`resolve` sees a field "in part" if a nested record in it has absent or unknown fields.** The prototype refused any collection of an object with unknown fields anywhere. `FieldCoverage` looks at the one field.
 
 `DocumentChanges`, `MergeBase` and the merge cases of `Written` are gone. `MergeByFieldTest` has the cases, and `MergeModelTest` the random programs.
+
+## A merge beside an edit that only read
+
+A merge stands in for all earlier reads of the object. An independent model tester fitted one pipe to another's bore, renamed that other, and merged the rename: nothing was asked, the fit's clash was gone too, and a stale bore was saved. `merge` now refuses while such a reader clashes, as it already did when nothing wrote the object. Leaving the reader's clash standing would be kinder, but a stored merge does not say which edits it covers. `resolve` still ends all those clashes, as in 0.6.0, since the program sees both values. Nothing recomputes what the writing edit itself, or a later one, made from the object: only a redo does.

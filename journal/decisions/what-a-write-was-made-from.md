@@ -59,7 +59,10 @@ So a `modify` keeps 0.6.0's check: it clashes if the object has changed since th
 
 - **Its bases are every version from the last shown to the one that it read.** With only the one that it read, `merge` would find that the colleague had changed nothing, and store 110 unasked. So it asks about each field that the colleague changed in between.
 - **`put(ref, from, to)` hides nothing from a later `modify`.** 0.6.0 checked only the first write of an object, since that one clashed. Now the first may take a colleague's change in without a word. So an unsaved value remembers whether anybody was asked, and if not, neither it nor its save counts as a display.
+- **A value that the program was merely given is no last display.** The result of an `update` and a display that throws count as a first display, since that only adds clashes. As a last display they would take clashes away. If such a value is later than the last display, the table keeps no third number: the first version becomes unknown, and a merge of a plain put then asks about every field.
 
 ## What is left
 
 The library cannot check a value from outside the session, one that a `modify` takes from elsewhere, or a plain `put` that undoes the session's own later edit.
+
+`valueIn` of an edit that has been saved or discarded counts as a display of unknown age, so each later plain `put` of that object clashes, even with no colleague. To date it, the edit would have to keep all of the session's later saves in memory.

@@ -17,7 +17,7 @@ It found silent losses, two of them new since 0.6.0. Nearly all came from readin
 | 6 | Python's `put(ref, old, None)` reverted a colleague. It also refused to set an absent field that has a `default_factory` | Lost work, refusals | At `d760770f` |
 | 7 | A 0.6.0 client opens a session of 0.7.0, and its `resolve` loses changes as it always did | Docs | The manual says so at `55d829b9` |
 | 8 | A reopened alternative noted the newest source of an unsaved value as first shown, so a plain `put` overwrote a colleague | Lost work | At `8cf298b9` |
-| 9 | `merge` also clears, unasked, the clash of another edit that only read the object. A value that was computed from the old version is saved | Wrong answer, or docs | **No** |
+| 9 | `merge` also clears, unasked, the clash of another edit that only read the object. A value that was computed from the old version is saved | Wrong answer, or docs | `merge` now refuses. Its author tested that, and this tester has not |
 | 10 | An offline edit that refers to an object of a saved copy's edit can only be discarded if its id is taken. 0.6.0 does the same | Refusal | No |
 | 11 | After `valueIn` of a saved edit, each plain `put` of that object clashes, with no colleague. It came with the fix of 2 | Refusal | No |
 

@@ -134,9 +134,10 @@ class MergeModelTest {
     }
 
     private void display() {
-      shown.add(random.nextInt(4) > 0 ? session.read(view -> view.get(ref)) : lookInAnEdit());
+      boolean draws = random.nextInt(4) > 0;
+      shown.add(draws ? session.read(view -> view.get(ref)) : lookInAnEdit());
       shownSinceOwnChange.add(shown.getLast());
-      if (additions.isEmpty()) {
+      if (draws && additions.isEmpty()) {
         undisplayed.clear();
       }
     }

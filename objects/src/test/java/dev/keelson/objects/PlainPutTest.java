@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plain put clashes if a colleague has changed the object since the session first showed it. */
 class PlainPutTest {
@@ -167,6 +169,18 @@ class PlainPutTest {
     colleagueLengthens();
     put(dialog.withName("riser"));
     assertSaveClashes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells which saves came after a former edit",
+      withExceptions = ConflictException.class)
+  void theValueInASavedEditCausesNoClashWithoutAColleague() {
+    widen();
+    Edit widening = session.edits().getFirst();
+    session.save();
+    put(session.valueIn(widening, pipe).orElseThrow().withName("riser"));
+    assertThat(saved()).isEqualTo(new Pipe("riser", 80, 1));
   }
 
   @Test

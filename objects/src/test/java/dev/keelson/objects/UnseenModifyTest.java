@@ -8,6 +8,7 @@ import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,27 @@ class UnseenModifyTest {
   @Test
   void soDoesOneOfBytes() {
     session.raw().write("touch", tx -> tx.modify(pipe.id(), same -> same));
+    assertSaveClashes();
+  }
+
+  @Test
+  void aDisplayThatThrewDoesNotClearThat() {
+    assertThatThrownBy(
+            () ->
+                session.read(
+                    view -> {
+                      view.get(pipe);
+                      throw new CancellationException();
+                    }))
+        .isInstanceOf(CancellationException.class);
+    setBore(110);
+    assertSaveClashes();
+  }
+
+  @Test
+  void norDoesAnUpdateThatReadIt() {
+    session.update("check", tx -> tx.get(pipe).bore > 0);
+    setBore(110);
     assertSaveClashes();
   }
 

@@ -125,7 +125,7 @@ final class Displays {
         // A body that throws may have drawn what it read until then.
         synchronized (state.shownVersions) {
           if (failed.get() instanceof Run<Boolean> run && !cache.isVoid()) {
-            state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
+            state.shownVersions.putAllGiven(run.shown.versions, run.snapshot, run.save);
           }
         }
       }
@@ -214,12 +214,12 @@ final class Displays {
                 LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray()))
             .toArray()) {
       if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
+        state.shownVersions.putGiven(id, unsaved.sources().newest(), edit.objects.snapshot());
         versions.put(id, unsaved.sources().oldest());
-        state.shownVersions.put(id, unsaved.sources().newest(), edit.objects.snapshot());
       }
     }
     versions.forEach(
-        (id, version) -> state.shownVersions.put(id, version, edit.objects.snapshot()));
+        (id, version) -> state.shownVersions.putGiven(id, version, edit.objects.snapshot()));
   }
 
   /** Notes the value that an edit gave an object. That of a former edit may be of any age. */

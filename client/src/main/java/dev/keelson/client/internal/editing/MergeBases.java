@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the committed values from which a session's value of a clashing object may be made. */
@@ -65,11 +67,33 @@ final class MergeBases {
         range.accept(first.versionReplaced(id));
       }
     }
-    log.edits().stream()
-        .takeWhile(edit -> edit.serial < first.serial) // Later ones were given the unsaved value.
-        .filter(edit -> edit.reads.contains(id) && !log.isResolved(edit, id))
-        .forEach(edit -> range.accept(versionRead(edit)));
+    readers().forEach(edit -> range.accept(versionRead(edit)));
     return versionsBetween(range.getMin(), range.getMax());
+  }
+
+  /** An edit that clashes over the object too, and has changed something else instead. */
+  Optional<RecordedEdit> clashingReader() {
+    List<RecordedEdit> readers = readers().filter(MergeBases::changesSomething).toList();
+    return readers.isEmpty()
+        ? Optional.empty()
+        : state.findClashes().stream()
+            .filter(other -> other.id() == id)
+            .map(other -> (RecordedEdit) other.edit())
+            .filter(readers::contains)
+            .findFirst();
+  }
+
+  private static boolean changesSomething(RecordedEdit edit) {
+    return edit.written().length > 0
+        || !edit.added.isEmpty()
+        || edit.indexes.values().stream().anyMatch(use -> !use.changed().isEmpty());
+  }
+
+  /** The edits that read the committed object before the first write, since the last merge. */
+  private Stream<RecordedEdit> readers() {
+    return log.edits().stream()
+        .takeWhile(edit -> edit.serial < first.serial) // Later ones were given the unsaved value.
+        .filter(edit -> edit.reads.contains(id) && !log.isResolved(edit, id));
   }
 
   private List<byte[]> versionsBetween(long oldest, long newest) {

@@ -5,6 +5,7 @@ import dev.keelson.client.KeelsonException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The values in a clash over an object. Null stands for an object that does not exist. */
@@ -43,6 +44,11 @@ public final class Sides {
   /** False if the edits have only read the object. Mine is then theirs. */
   public boolean isWritten() {
     return isWritten;
+  }
+
+  /** The label of an edit that made something else from an older version of the object. */
+  public Optional<String> clashingReader() {
+    return source.clashingReader().map(reader -> reader.label());
   }
 
   public byte @Nullable [] mine() {

@@ -47,6 +47,10 @@ public final class ShownVersions {
     }
   }
 
+  private interface Note {
+    void put(long id, long version);
+  }
+
   private final long mostBytes;
   private final SequencedMap<Long, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -118,6 +122,19 @@ public final class ShownVersions {
     set(id, first, last);
   }
 
+  /**
+   * Notes a version that the program was given, but may not have displayed. If it is later than the
+   * last one shown it stays news, and a plain put of the object may then come from any version.
+   */
+  public synchronized void putGiven(long id, long version, long currentAt) {
+    if (lastOf(id).orElse(version) < version) {
+      newest = Math.max(newest, version);
+      set(id, 0, last(id));
+    } else {
+      put(id, version, currentAt);
+    }
+  }
+
   private void set(long id, long first, long last) {
     newest = Math.max(newest, last);
     Page page = pages.get(Ids.page(id));
@@ -169,15 +186,23 @@ public final class ShownVersions {
 
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
   public synchronized void putAll(ShownVersions display, long snapshot, SaveAttempt since) {
+    takeOver(display, (id, version) -> put(id, version, snapshot, since));
+  }
+
+  /** The same for a display that threw. See {@link #putGiven}. */
+  public synchronized void putAllGiven(ShownVersions display, long snapshot, SaveAttempt since) {
+    takeOver(display, (id, version) -> putGiven(id, since.countsAsShown(id, version), snapshot));
+  }
+
+  private void takeOver(ShownVersions display, Note note) {
     display.pages.forEach(
         (pageId, page) -> {
           int index = 0;
           for (long rest = page.slots; rest != 0; rest &= rest - 1) {
-            long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
-            put(id, page.numbers[index++], snapshot, since);
+            note.put(Ids.of(pageId, Long.numberOfTrailingZeros(rest)), page.numbers[index++]);
           }
         });
-    display.later.forEach((id, version) -> put(id, version, snapshot, since));
+    display.later.forEach(note::put);
     hasForgotten |= display.hasForgotten;
   }
 
