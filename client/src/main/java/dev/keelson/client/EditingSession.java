@@ -74,11 +74,11 @@ public interface EditingSession extends AutoCloseable {
      * KeelsonException} from each call that would run the program's code: reads, edits, redos,
      * merges and a save with a body.
      *
-     * <p>Opening the file online, or {@link #keepMine}, gives all such objects other ids, and
-     * changes the references in the edits. Look the objects up again. An edit whose plain bytes may
-     * hold such an id then clashes as {@link #UNVERIFIED}. The clash stays if the last edit that
-     * mentions the id, or a display before it, may have seen the copy's save, or if the history is
-     * too short to tell. Discard that edit.
+     * <p>Opening the file online, {@link #keepMine}, or discarding an edit that the copy has saved
+     * gives all such objects other ids, and changes the references in the edits. Look the objects
+     * up again. An edit whose plain bytes may hold such an id then clashes as {@link #UNVERIFIED}.
+     * The clash stays if the last edit that mentions the id, or a display before it, may have seen
+     * the copy's save, or if the history is too short to tell. Discard that edit.
      */
     public static final String TAKEN_ID = "Taken id";
 
