@@ -30,3 +30,8 @@ It asks for two for each workstation, and at least 1,024. That admitted 448 and 
 
 The handshake succeeded, and the node then hung up without a word, which a client takes for a node that has died. It now answers the hello with a denial that says which OU is needed, and a browser gets a 403 with the same text.
 `TlsTest.aCertificateWithoutARoleIsDeniedWithTheReason`.
+
+## The commands that read objects were still refused
+
+An independent model tester found that `log`, `claims`, `get` and `baseline` connected as workstations, though `baseline drop` is the way out of a full disk. They now open an operator's session, as do `undo`, `export`, `diff`, `check` and `roots`.
+That does not let them into an unfinished restore, which is always a rehearsal and so still takes `--rehearsal`. The same test in `NodeBoundsTest` runs three of them.

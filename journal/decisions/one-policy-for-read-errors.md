@@ -40,3 +40,8 @@ A failed write, `stat` or listing of a folder still halts the node.
 ## Tests
 
 `ReadErrorsTest` and `ReadErrorsAtStartTest` record the reads that each kind of work makes, and fail each in turn, for 54 seconds and for good, on a virtual clock. The torture run's `read-errors` does so to real processes.
+
+## The policy hid the errors from `status`
+
+An independent model tester failed every read on all three nodes for 58 s. Nothing was lost, but cold reads failed while `status` said healthy: a node that goes on had only a counter to show.
+The gauge `disk_unreadable_files` now counts the files within their minute, and `status` is degraded and names the node. It does not say unavailable, even if all nodes report it, since they may have failed at different sectors. An error is known only once something has read there.

@@ -36,3 +36,12 @@ One quorum read at the original for each call of a rehearsal's node, which comes
 **Tests.** `RevocationWatchTest`, `CutOffStatusTest`, `SecuredSamplesTest`, and in `PromotionTest`: `aRehearsalThatReachesNoOriginal...`, `aNodesKeyThatNamesNoDatabase...` and `aRehearsalWithAnEarlierReleasesCertificates...`.
 
 **Tried on real processes,** by the manual: three nodes of 0.6.0, a name revoked after the backup, two nodes killed and the third restarted on this release. Restore, inspection and promotion needed no new step. The workstation's credentials were refused until the promotion and served after it, the revoked name stayed out, and a node that came back was retired. All ran on one machine, so a cut-off node's answer to another machine is tested only on the scripted network.
+
+## What the first version missed
+
+An independent model tester found both over HTTP, which no test of this had used.
+
+- `/health.json` polls the nodes with the node's own certificate, from its own machine. So it gave a revoked name all that `/status.json` withheld. A caller whose status is withheld now causes no poll. The other pages that poll, for sessions and sites, were already refused at their first call.
+- `/metrics` printed what was withheld as 0, so the alert on `broken_links` ended 10 s into a partition. It now leaves those metrics out.
+
+`WebTest` has both.

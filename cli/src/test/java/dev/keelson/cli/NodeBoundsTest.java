@@ -192,6 +192,9 @@ class NodeBoundsTest {
       assertThat(admin.sessions().workstations()).hasSizeGreaterThanOrEqualTo(112);
       assertThat(admin.pins()).as("a call that needs a session").isEmpty();
     }
+    for (String command : List.of("log", "claims", "roots")) {
+      Run.keelson(command, "--timeout=10s", Clusters.at(cluster)).succeeds();
+    }
   }
 
   /** Its kernel still acknowledges, so no timeout of TCP's could do this. */

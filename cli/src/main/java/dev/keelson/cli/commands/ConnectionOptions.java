@@ -4,7 +4,7 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.Client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,10 +64,9 @@ public final class ConnectionOptions {
         .withRehearsal(rehearsal);
   }
 
-  /** An admin's command for a rehearsal is served even while the restore is unfinished. */
+  /** An admin's command gets into a full node, and with --rehearsal into an unfinished restore. */
   public Database connect() {
-    ClientOptions options = clientOptions();
-    return rehearsal ? AdminClient.connect(options).database() : Database.connect(options);
+    return Client.connectAsOperator(clientOptions());
   }
 
   public static LocalCluster runningLocalCluster() {

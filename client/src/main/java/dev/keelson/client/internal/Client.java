@@ -128,8 +128,20 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   /** Connects through any platform. It blocks, so a simulation calls it from a client's thread. */
   public static Database connect(ClientOptions options, Platform platform) {
+    return connect(options, platform, false);
+  }
+
+  /** With an admin's credentials, it gets into a full node and into an unfinished restore. */
+  public static Database connectAsOperator(ClientOptions options) {
+    return connect(options, new SocketPlatform(options), true);
+  }
+
+  private static Database connect(ClientOptions options, Platform platform, boolean isOperator) {
     long startNanos = platform.nanoTime();
     Client client = new Client(options, platform);
+    if (isOperator) {
+      client.session.openAsOperator();
+    }
     Deadline deadline = new Deadline(platform, client.diskTimeoutNanos());
     deadline.shorten(platform.nanoTime() - startNanos);
     try {

@@ -143,10 +143,12 @@ final class Openings implements LedgerView.Listener {
   /** Why this database is not for the session, or null if it is. */
   private @Nullable String objection(Session session) {
     Ledger ledger = feed.ledger();
-    if (ledger.isRestoring() && !session.operator) {
-      return ledger.source().isEmpty()
-          ? "its database is empty, and waits for a restore or for `keelson open`"
-          : "its database waits for a restore to finish";
+    if (ledger.isRestoring() && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
+      String why =
+          ledger.source().isEmpty()
+              ? "its database is empty, and waits for a restore or for `keelson open`"
+              : "its database waits for a restore to finish";
+      return session.operator ? why + ". To reach it all the same, give --rehearsal" : why;
     }
     String otherKind =
         switch (session.wanted) {

@@ -98,6 +98,8 @@ class ReadErrorsTest {
       while (device.nowMicros() <= PASSING_MICROS + 3 * ROUND_MICROS) {
         round(work);
       }
+      assertThat(device.mostFailingFiles()).as("files reported during %s", read).isPositive();
+      assertThat(device.reads.failingFiles()).as("files reported after %s", read).isZero();
       assertThat(logged()).as("%s", read).contains(read.path() + ": byte");
       assertThat(verdict()).as("%s", read).isEqualTo("nothing");
       assertThat(serve()).as("reads declined after %s", read).isZero();

@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,23 @@ class WebTest {
         .contains("\nkeelson_commit_seconds_bucket{le=\"0.003\"} 400\n")
         .contains("\nkeelson_commit_seconds_bucket{le=\"+Inf\"} 400\n")
         .contains("\nkeelson_commit_seconds_sum 1\nkeelson_commit_seconds_count 400\n");
+  }
+
+  /** The node's own call for its status, which follows, would get all of it. */
+  @Test
+  void theHealthShowsNoMoreThanTheCallersOwnStatus() throws IOException {
+    AtomicBoolean isCaller = new AtomicBoolean(true);
+    node.answerer = _ -> new Reply.Status(isCaller.getAndSet(false) ? withheld() : statusAfter(1));
+    assertThat(get("/health.json"))
+        .startsWith("HTTP/1.1 200")
+        .contains("\"nodes\":[]", "\"shards\":[]", "\"problems\":[\"Node 1 is cut off.\"]");
+  }
+
+  @Test
+  void withheldFiguresAreNotPublishedAsZeros() throws IOException {
+    node.answerer = _ -> new Reply.Status(withheld());
+    assertThat(get("/metrics").lines().filter(line -> line.startsWith("keelson_")))
+        .containsExactly("keelson_ready 0", "keelson_leader 0", "keelson_term 4");
   }
 
   @Test
@@ -188,6 +206,25 @@ class WebTest {
     try (Caller caller = new Caller(node)) {
       return caller.http(line, host);
     }
+  }
+
+  private static NodeStatus withheld() {
+    return new NodeStatus(
+        1,
+        Long.MAX_VALUE,
+        0,
+        4,
+        0,
+        List.of("is cut off"),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        NodeStatus.Standing.GOOD,
+        NodeStatus.Releases.of(FormatVersion.NEWEST, ReleaseNumber.NONE, List.of()));
   }
 
   private NodeStatus statusAfter(long seconds) {

@@ -297,6 +297,7 @@ public final class Disk implements Closeable {
     gauges.add(Gauge.DISK_FREE_BYTES.of(space.freeBytes()));
     gauges.add(Gauge.DISK_SPARE_BYTES.of(space().spareBytes()));
     gauges.add(Gauge.DISK_WRITES_REFUSED.of(FullDisk.waitingWrites()));
+    gauges.add(Gauge.DISK_UNREADABLE_FILES.of(store.reads().failingFiles()));
     gauges.add(Gauge.DISK_FULL.of(space().isFull() ? 1 : 0));
     return gauges;
   }

@@ -101,6 +101,10 @@ public record Health(
           && measures.getOrDefault("writes_throttled_percent", 0L) >= THROTTLED_PERCENT;
     }
 
+    private boolean failsReads() {
+      return measures.getOrDefault("disk_unreadable_files", 0L) > 0;
+    }
+
     private boolean lacksRoomFor(NodeStatus.Shard shard) {
       return measures.getOrDefault("disk_spare_bytes", Long.MAX_VALUE) <= shard.bytes();
     }
@@ -162,6 +166,11 @@ public record Health(
     return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
   }
 
+  /** Whether the node has kept its figures from this caller. A whole status always has gauges. */
+  public static boolean isWithheld(NodeStatus status) {
+    return status.gauges().isEmpty();
+  }
+
   /** The most advanced view of the database that most nodes belong to. */
   static Optional<NodeStatus> newestView(List<PollAnswer> answers) {
     List<NodeStatus> joined =
@@ -182,7 +191,8 @@ public record Health(
             one -> one instanceof PollAnswer.Given given ? Stream.of(given.status()) : Stream.of());
   }
 
-  private static Health unformed(List<PollAnswer> answers) {
+  /** Only what each node waits for, without a view of the cluster. */
+  public static Health unformed(List<PollAnswer> answers) {
     List<String> problems = new ArrayList<>();
     for (PollAnswer answer : answers) {
       problems.add(
@@ -257,6 +267,7 @@ public record Health(
       problems.addAll(Margin.weaknesses(view));
     }
     nodes.stream().filter(Member::isThrottling).map(Health::throttling).forEach(problems::add);
+    nodes.stream().filter(Member::failsReads).map(Health::failedReads).forEach(problems::add);
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state =
         !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
@@ -281,6 +292,11 @@ public record Health(
                 .values()
                 .stream()
                 .toList()));
+  }
+
+  private static String failedReads(Member member) {
+    return "Node %d cannot read some files on its disk, which its log names. Reads that no other replica can answer fail."
+        .formatted(member.node);
   }
 
   private static String throttling(Member member) {

@@ -29,8 +29,17 @@ public final class ClusterHealth {
     this.node = node;
   }
 
-  /** Polls the nodes, or joins the poll that is under way. */
+  /**
+   * Polls the nodes, or joins the poll that is under way. A poll has this node's rights, so none is
+   * made for a caller who may not see this node's status.
+   *
+   * @param own this node's status, as the caller was given it
+   */
   synchronized CompletableFuture<Health> poll(NodeStatus own) {
+    if (Health.isWithheld(own)) {
+      return CompletableFuture.completedFuture(
+          Health.unformed(List.of(new PollAnswer.Given(node.advertise(), own))));
+    }
     if (latest == null || latest.isDone()) {
       List<String> members = own.members().stream().map(NodeStatus.Member::address).toList();
       StatusPoll poll = new StatusPoll(members.isEmpty() ? List.of(node.advertise()) : members);

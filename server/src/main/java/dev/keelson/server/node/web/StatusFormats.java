@@ -12,6 +12,7 @@ import dev.keelson.protocol.SessionList;
 import dev.keelson.server.core.MetricHelp;
 import dev.keelson.server.host.BrokenBulkLinks;
 import dev.keelson.server.host.Gauge;
+import dev.keelson.server.node.health.Health;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,9 +43,12 @@ final class StatusFormats {
   static String prometheus(NodeStatus status) {
     StringBuilder text = new StringBuilder();
     appendGauge(text, Gauge.READY.of(status.waiting().isEmpty() ? 1 : 0));
-    appendGauge(text, Gauge.SLOW_NODES.of(status.slow().size()));
     appendGauge(text, Gauge.LEADER.of(status.leader()));
     appendGauge(text, Gauge.TERM.of(status.term()));
+    if (Health.isWithheld(status)) {
+      return text.toString(); // A zero would end an alert.
+    }
+    appendGauge(text, Gauge.SLOW_NODES.of(status.slow().size()));
     appendGauge(text, Gauge.COMMIT_NUMBER.of(status.commitNumber()));
     appendGauge(text, Gauge.NODES.of(status.members().size()));
     appendGauge(text, Gauge.SHARDS.of(status.shards().size()));

@@ -24,6 +24,7 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
   private BadSectors bad;
   private long badUntilMicros;
   private int sparedReads;
+  private long mostFailingFiles;
   private final AtomicLong now = new AtomicLong();
 
   /** The first byte of each read since the last call. */
@@ -46,8 +47,14 @@ public final class FailingDevice implements DiskReads.Faults, DiskReads.Clock {
 
   /** Lets time pass as on a node, whose failed reads are rechecked. */
   public void pass(long micros) {
+    mostFailingFiles = Math.max(mostFailingFiles, reads.failingFiles());
     now.addAndGet(micros);
     reads.recheck();
+  }
+
+  /** The most that the node's status would have shown. */
+  public long mostFailingFiles() {
+    return mostFailingFiles;
   }
 
   @Override

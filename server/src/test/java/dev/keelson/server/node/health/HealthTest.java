@@ -234,6 +234,15 @@ class HealthTest {
   }
 
   @Test
+  void aNodeThatCannotReadItsDiskIsNamed() {
+    var failing = List.of(new NodeStatus.Measure("disk_unreadable_files", 2));
+    Health health =
+        Health.of(List.of(up(1), up(2), up(3), given(4, DATABASE, failing, List.of(), List.of())));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems()).singleElement().asString().startsWith("Node 4 cannot read");
+  }
+
+  @Test
   void aLeaderWhoseVotersDisksHangIsNotSaidToBeMissing() {
     var hung = List.of(new NodeStatus.Measure("disk_hung", 1));
     List<PollAnswer> answers =

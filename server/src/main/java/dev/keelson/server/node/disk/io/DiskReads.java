@@ -204,6 +204,16 @@ public final class DiskReads {
     return errors.get();
   }
 
+  /** How many files have an error that may still pass. Damage is reported by the file's owner. */
+  public long failingFiles() {
+    long now = clock.nowMicros();
+    return failingSince.entrySet().stream()
+        .filter(failing -> now - failing.getValue() < graceMicros)
+        .map(failing -> failing.getKey().file)
+        .distinct()
+        .count();
+  }
+
   /** A lost sector is left alone, since a disk may stall for seconds at each try. */
   private boolean isOver(Sector sector, long sinceMicros) {
     long ageMicros = clock.nowMicros() - sinceMicros;
