@@ -29,6 +29,6 @@ A report counts no store snapshots while a span that the horizon has passed is s
 | Rewrite the span's newer commits as a patch | Exact, but copies up to a share of data, and needs the size of each commit |
 
 **What remains.** A span ends at the next checkpoint, so a deletion that alone exceeds the share takes along the commits of the next tenths of a second, or of the checkpoint under way.
-Large values that are overwritten with small ones are not weighed. The weights are stored from cluster version 0.7.0 on.
+Large values that are overwritten with small ones are not weighed, since that would take a look-up for every page that is written. `MassDeletionTest` has that case as an expected failure. The weights are stored from cluster version 0.7.0 on.
 
-**Tests.** `MassDeletionTest`, on a real store. All five cases failed before.
+**Tests.** `MassDeletionTest`, on a real store. All five cases of deletion failed before.

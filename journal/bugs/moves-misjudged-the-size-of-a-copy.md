@@ -11,7 +11,7 @@ That is exact for objects over 8 KiB, which have their own blocks. Small objects
 
 **Cost.** Those reads, for as long as the drain is stalled. The 8 GiB at which new shards open now count less of the replaced versions too.
 
-**What remains.** The replacement of a dead node does not start the measuring.
+At first only a drain started the measuring. A dead node's replicas that find no room now do too, unless no node lacks the shard. `MoveGuardsTest` has both.
 
 ## Baselines did not count
 

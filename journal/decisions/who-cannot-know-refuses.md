@@ -45,3 +45,15 @@ An independent model tester found both over HTTP, which no test of this had used
 - `/metrics` printed what was withheld as 0, so the alert on `broken_links` ended 10 s into a partition. It now leaves those metrics out.
 
 `WebTest` has both.
+
+The tester also found these:
+
+- A rehearsal in doubt refused sessions, but obeyed a revoked admin's `vouch`, and would have retired at its word. Calls that need no session had no check. Those that change a node now have the same one. Those that only describe it stay open, since another restore's `promote` must recognise a rehearsal.
+- `restore` and `promote` read the original's folder through a list that was made for writing notes, and so skipped one that was read-only, as a copy is after a disaster. They now read every folder that can be read. `promote` names one that cannot, and `credentials revoke` one that takes no note. Neither refuses, since the folder may have burnt with the nodes.
+- `credentials revoke --noted` stopped at the operator's own name. That now comes last.
+- A restore that 0.6.0 promoted with certificates of 0.5.0 could no longer retire its original, and nothing said so. The refusal is the price of the rule, since such a key may be any cluster's. `status` now warns while a successor has such a certificate, and is degraded while an original's node runs and refuses. A successor that still runs 0.6.0 says nothing.
+
+`RevocationWatchTest` and `ReturningOriginalTest` have these.
+
+The manual's renewal of all nodes failed at the folder of a replaced node. By then it had marked the cluster's folder as exclusive, so the next routine renewal of one node cut that node off. The mark is now written last, and revoked nodes are skipped and not counted.
+"All nodes" still means those whose folders are in the cluster's, which keeps no other list. `RenewalTest` has a folder that has moved away as an expected failure.

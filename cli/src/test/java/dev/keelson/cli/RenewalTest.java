@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -22,9 +23,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RenewalTest {
@@ -34,6 +39,68 @@ class RenewalTest {
     ClusterFolder cluster = new ClusterFolder(scratch.resolve(name));
     keelson("init", "--folder", cluster.path(), address).succeeds();
     return cluster;
+  }
+
+  /** Three nodes whose certificates name no database, as those from before 0.6.0. */
+  private ClusterFolder earlierReleasesFolder() throws IOException {
+    ClusterFolder cluster = new ClusterFolder(scratch.resolve("cluster"));
+    List<String> addresses = Stream.generate(LoopbackPorts::reserve).limit(3).toList();
+    keelson("init", "--folder", cluster.path(), addresses).succeeds();
+    for (int node : cluster.nodes()) {
+      FileTrees.delete(keyOf(cluster, node));
+      cluster.authority().issueNode(node, 0, "localhost").writeTo(keyOf(cluster, node));
+    }
+    return cluster;
+  }
+
+  private static Path keyOf(ClusterFolder cluster, int node) {
+    return cluster.nodeFolder(node).resolve("credentials");
+  }
+
+  private static Run renew(ClusterFolder cluster, Integer... nodes) {
+    List<Path> keys = Stream.of(nodes).map(node -> keyOf(cluster, node)).toList();
+    return keelson("credentials", "renew", "--folder", cluster.path(), keys);
+  }
+
+  private static boolean refusesOldPeers(ClusterFolder cluster, int node) throws IOException {
+    return Credentials.isExclusive(Credentials.load(keyOf(cluster, node)).certificate());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevokedNodeDoesNotHoldUpTheRenewalOfAll(boolean isGiven) throws IOException {
+    ClusterFolder cluster = earlierReleasesFolder();
+    cluster.noteRevoked(List.of("node-1"));
+
+    (isGiven ? renew(cluster, 1, 2, 3) : renew(cluster, 2, 3)).succeeds();
+
+    assertThat(refusesOldPeers(cluster, 2)).isTrue();
+    assertThat(refusesOldPeers(cluster, 3)).isTrue();
+    assertThat(Credentials.databaseOf(Credentials.load(keyOf(cluster, 1)).certificate())).isZero();
+    renew(cluster, 1).failsWith("node-1 was revoked");
+  }
+
+  @Test
+  void aRenewalOfAllThatFailsDoesNotMakeALaterOneCutANodeOff() throws IOException {
+    ClusterFolder cluster = earlierReleasesFolder();
+    Path foreign = init("other", LoopbackPorts.reserve()).admin();
+    List<Path> keys = cluster.nodes().stream().map(node -> keyOf(cluster, node)).toList();
+    keelson("credentials", "renew", "--folder", cluster.path(), foreign, keys).exitsWith(1);
+
+    renew(cluster, 3).succeeds();
+
+    assertThat(refusesOldPeers(cluster, 3)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aNodeWhoseFolderHasMovedAwayIsNotCutOffByTheOthersRenewal() throws IOException {
+    ClusterFolder cluster = earlierReleasesFolder();
+    Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));
+
+    renew(cluster, 1, 2).succeeds();
+
+    assertThat(refusesOldPeers(cluster, 1)).isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.cli.deploy.PromotedRestore;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,30 @@ class ReturningOriginalTest extends RestoreFixture {
     restart(live);
     old.folder().nodes().forEach(node -> assertIsRetiredOnReturn(old, node));
     connect(live.options()).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aSuccessorWhoseCertificateCanRetireNothingSaysSoAndNamesAnOriginalThatReturns()
+      throws IOException {
+    Cluster old = cluster(1);
+    Cluster live = restored(old, backup(old));
+    assertThat(keelson("status", live.at()).err()).isEmpty();
+    live.stop();
+    Path key = Objects.requireNonNull(live.folder().config(2).credentials());
+    FileTrees.delete(key);
+    old.folder().authority().issueNode(2, 0, "127.0.0.1").writeTo(key); // As 0.5.0 did.
+    restart(live);
+    awaitStatus(live, run -> run.err().contains("cannot retire"));
+
+    restart(old);
+    awaitStatus(live, run -> run.exitCode() == 3 && run.out().contains("refuses to retire"));
+    old.stop();
+    awaitStatus(live, run -> run.exitCode() == 0);
+  }
+
+  private static void awaitStatus(Cluster cluster, Predicate<Run> isExpected) {
+    assertThat(Waiting.poll(Clusters.PATIENCE, () -> keelson("status", cluster.at()), isExpected))
+        .matches(isExpected);
   }
 
   @Test

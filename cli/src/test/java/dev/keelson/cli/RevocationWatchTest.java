@@ -19,8 +19,11 @@ import dev.keelson.server.node.Node;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -215,6 +218,90 @@ class RevocationWatchTest extends RestoreFixture {
     keelson("credentials", "revoke", "ann", first.at()).succeeds();
     first.stop();
     assertDenied(restored(old, file).options().withCredentials(ann));
+  }
+
+  @Test
+  void aNotedNameOfTheOperatorsOwnDoesNotKeepLaterOnesFromBeingRevoked() throws IOException {
+    Cluster old = cluster(1);
+    Path carl = issue(old, "carl", "carl");
+    old.folder().noteRevoked(List.of("admin", "carl"));
+
+    keelson("credentials", "revoke", "--noted", "--folder", old.folder().path(), old.at())
+        .failsWith("Revoking admin would shut you out");
+
+    assertDenied(old.options().withCredentials(carl));
+  }
+
+  @Test
+  void aRehearsalInDoubtTakesNoRecoveryCommandFromTheOriginalsAdmin() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster standby = successor(old, addresses(1));
+    keelson("restore", file, standby.at()).succeeds();
+    String node = standby.addresses().getFirst();
+    long database = standby.folder().database();
+    ClientOptions options = standby.options().withRehearsal(true);
+    try (AdminClient admin = AdminClient.connect(options.withCredentials(old.folder().admin()))) {
+      for (Runnable command :
+          List.<Runnable>of(
+              () -> admin.vouch(node),
+              () -> admin.introduce(node, 1, List.of()),
+              () -> admin.suspend(node, database, 7, 1),
+              () -> admin.resume(node, 7),
+              () -> admin.retire(node, database, 7, Long.MAX_VALUE, 0))) {
+        assertThatThrownBy(command::run).hasMessageContaining("takes only its own credentials");
+      }
+    }
+    try (AdminClient own = AdminClient.connect(options)) {
+      own.vouch(node);
+    }
+  }
+
+  @Test
+  void aPromotionTakesOverTheRevocationsInAnOriginalsFolderThatIsReadOnly() throws Exception {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster standby = rehearsalThatMissedTheRevocationOfAnn(old);
+    Path authority = old.folder().path().resolve("authority");
+    Files.setPosixFilePermissions(authority, PosixFilePermissions.fromString("r-x------"));
+    try {
+      List<String> command = new ArrayList<>(Unprivileged.keelsonThatCannotWrite(authority));
+      command.addAll(List.of("promote", Clusters.GONE));
+      command.addAll(standby.at());
+      Process promote = new ProcessBuilder(command).redirectErrorStream(true).start();
+      List<String> output = promote.inputReader().lines().toList();
+      assertThat(promote.waitFor()).as("%s", output).isZero();
+    } finally {
+      Files.setPosixFilePermissions(authority, PosixFilePermissions.fromString("rwx------"));
+    }
+    assertDenied(standby.options().withCredentials(ann));
+  }
+
+  @Test
+  void anOriginalsFolderThatHasMovedIsNamedAndCanBeGivenAfterwards() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster standby = rehearsalThatMissedTheRevocationOfAnn(old);
+    Path moved = Files.move(old.folder().path(), scratch.resolve("moved"));
+
+    assertThat(keelson("promote", Clusters.GONE, standby.at()).succeeds())
+        .contains(old.folder().path() + " cannot be read");
+    assertThat(keelson("credentials", "revoke", "--unlisted", "bob", standby.at()).succeeds())
+        .contains("not noted in " + old.folder().path());
+    keelson("promote", "--folder", moved, standby.at()).succeeds();
+
+    assertDenied(standby.options().withCredentials(ann));
+  }
+
+  /** Leaves the original stopped. */
+  private Cluster rehearsalThatMissedTheRevocationOfAnn(Cluster old) throws IOException {
+    Path file = backup(old);
+    old.stop();
+    Cluster standby = successor(old, addresses(1));
+    keelson("restore", file, standby.at()).succeeds();
+    old.folder().noteRevoked(List.of("ann"));
+    return standby;
   }
 
   private void assertDenied(ClientOptions options) {

@@ -3,7 +3,6 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
@@ -31,8 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node as systemd or a container runs it. */
 class SupervisedNodeTest {
-  private static final String SETPRIV = "/usr/bin/setpriv";
-
   private final String address = LoopbackPorts.reserve();
   @TempDir Path scratch;
   private ClusterFolder cluster;
@@ -137,18 +134,10 @@ class SupervisedNodeTest {
   }
 
   private <T> T whileRunning(Callable<T> work) throws Exception {
-    List<String> command = new ArrayList<>();
-    if (Files.isWritable(settings.getParent())) { // Root's node gives up its right to ignore modes.
-      assumeTrue(Files.isExecutable(Path.of(SETPRIV)));
-      command.addAll(List.of(SETPRIV, "--bounding-set=-dac_override", "--inh-caps=-dac_override"));
-    }
+    List<String> command =
+        new ArrayList<>(Unprivileged.keelsonThatCannotWrite(settings.getParent()));
     command.addAll(
         List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx256m",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
             "node",
             "--config",
             settings.toString(),

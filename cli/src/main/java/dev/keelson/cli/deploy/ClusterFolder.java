@@ -106,15 +106,24 @@ public record ClusterFolder(Path path) {
 
   /** This folder, and those that its authority came through, if they are still where they were. */
   private List<ClusterFolder> withForerunners() throws IOException {
-    Stream<ClusterFolder> forerunners =
-        lines(forerunnersFile()).stream().map(line -> new ClusterFolder(Path.of(line)));
-    return Stream.concat(Stream.of(this), forerunners.filter(ClusterFolder::isWritable)).toList();
+    return Stream.concat(Stream.of(this), forerunners().stream().filter(ClusterFolder::isReadable))
+        .toList();
+  }
+
+  /** The folders that its authority came through, where they were then. */
+  public List<ClusterFolder> forerunners() throws IOException {
+    return lines(forerunnersFile()).stream().map(line -> new ClusterFolder(Path.of(line))).toList();
   }
 
   /** Whether it knows the folders that its authority came through, and can leave notes in all. */
   public boolean reachesForerunners() throws IOException {
-    int known = lines(forerunnersFile()).size();
-    return known > 0 && withForerunners().size() == 1 + known;
+    List<ClusterFolder> known = forerunners();
+    return !known.isEmpty() && known.stream().allMatch(ClusterFolder::isWritable);
+  }
+
+  /** Whether it has an authority, whose notes can be read. */
+  public boolean isReadable() {
+    return Files.isReadable(authorityFolder());
   }
 
   /** Whether it has an authority, and can take notes. */
@@ -356,26 +365,28 @@ public record ClusterFolder(Path path) {
    * did, unless it is that of a node here.
    *
    * @param host for a node, in place of the one that its certificate has
+   * @param isWithAllNodes see {@link #wouldBecomeExclusive}
    */
-  public X509Certificate renew(Path credentials, Duration life, @Nullable String host)
+  public X509Certificate renew(
+      Path credentials, Duration life, @Nullable String host, boolean isWithAllNodes)
       throws IOException {
     X509Certificate old = certificateIn(credentials);
     boolean isNode = Credentials.subjectOf(old).isNode();
     Scope scope =
         !isNode || isOfNodeHere(old)
-            ? new Scope(database(), isNode && Files.exists(exclusiveFile()))
+            ? new Scope(database(), isNode && (isWithAllNodes || Files.exists(exclusiveFile())))
             : null;
     return authority().renew(credentials, life, host, scope);
   }
 
   /**
-   * Call it before these credentials are renewed. If all nodes are among them, none will need a
-   * certificate that names no database any more, so their new ones refuse those.
-   *
-   * @return whether that is new
+   * Whether all nodes that are not revoked are among these credentials, for the first time. After
+   * their renewal none will need a certificate that names no database, so the new ones refuse
+   * those.
    */
-  public boolean becomeExclusiveIfAllNodesAreIn(List<Path> credentials) throws IOException {
+  public boolean wouldBecomeExclusive(List<Path> credentials) throws IOException {
     Set<String> left = new HashSet<>(nodes().stream().map(CertificateAuthority::nodeName).toList());
+    revoked().forEach(left::remove);
     if (left.isEmpty() || database() == 0 || Files.exists(exclusiveFile()) || !isWritable()) {
       return false;
     }
@@ -385,10 +396,12 @@ public record ClusterFolder(Path path) {
         left.remove(Credentials.subjectOf(certificate).name());
       }
     }
-    if (left.isEmpty()) {
-      PrivateFiles.newFile(exclusiveFile()).close();
-    }
     return left.isEmpty();
+  }
+
+  /** Call it only once all are renewed, or a later renewal of one node would cut that one off. */
+  public void becomeExclusive() throws IOException {
+    PrivateFiles.newFile(exclusiveFile()).close();
   }
 
   /** By its key, since another cluster with this authority may have a node with its number. */

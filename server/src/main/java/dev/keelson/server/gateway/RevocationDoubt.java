@@ -21,7 +21,7 @@ final class RevocationDoubt {
   private static final String UNHEARD =
       "is a rehearsal that does not hear from its original who has been revoked, so it takes only"
           + " its own credentials. Use `admin` in the restored cluster's folder, or give that"
-          + " --folder to `keelson credentials issue` or `renew`";
+          + " --folder to `keelson credentials issue` or `renew`. An `admin` from before 0.7.0 must be renewed first";
 
   private final LedgerView feed;
   private final LongSupplier clock;

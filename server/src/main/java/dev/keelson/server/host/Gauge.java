@@ -80,6 +80,9 @@ public enum Gauge implements Metric {
   DISK_UNREADABLE_FILES("Files with a read error that has neither passed nor lasted a minute."),
   DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
   DISK_FULL("1 while the disk counts as full, and otherwise 0."),
+  CANNOT_RETIRE(
+      "1 if this node's certificate names no database, so that it could not retire a replaced original that came back, and otherwise 0."),
+  UNRETIRED_NODES("Nodes of a replaced original that run, and refuse this node's call to retire."),
   CERTIFICATE_EXPIRY_SECONDS("Seconds until this node's certificate expires, and negative after."),
   AUTHORITY_EXPIRY_SECONDS(
       "Seconds until the authority's certificate expires, and negative after."),

@@ -53,6 +53,10 @@ final class CertificateWatch {
     }
   }
 
+  boolean namesNoDatabase() {
+    return Credentials.databaseOf(current.certificate()) == 0;
+  }
+
   List<Measure> gauges() {
     Instant now = clock.instant();
     return List.of(

@@ -1,7 +1,9 @@
 package dev.keelson.server.node;
 
+import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.Predecessors;
 import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.net.Addresses;
@@ -17,7 +19,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +52,21 @@ final class PredecessorWatch {
   private static final int MOST_OTHER_ANSWERS = 100;
   private static final Duration LONG_PAUSE = TIME_TO_BE_CALLED.dividedBy(2);
 
+  /** What a call has met at an address. */
+  private enum Found {
+    NOBODY,
+    OTHER,
+    RETIRED,
+    REFUSING
+  }
+
   private final Network.Settings port;
 
   /** By address. */
   private final Map<String, Thread> callers = new HashMap<>();
+
+  /** The addresses where a predecessor's node ran at the last call, and did not retire. */
+  private final Set<String> refusing = ConcurrentHashMap.newKeySet();
 
   private volatile Predecessors current = Predecessors.NONE;
   private boolean stopped;
@@ -76,6 +92,12 @@ final class PredecessorWatch {
     }
   }
 
+  List<Measure> gauges(boolean keyNamesNoDatabase) {
+    return List.of(
+        Gauge.CANNOT_RETIRE.of(keyNamesNoDatabase && !current.databases().isEmpty() ? 1 : 0),
+        Gauge.UNRETIRED_NODES.of(refusing.size()));
+  }
+
   synchronized void stop() {
     stopped = true;
     callers.values().forEach(Thread::interrupt);
@@ -99,7 +121,11 @@ final class PredecessorWatch {
         calls.addLast(
             Background.start(
                 () -> {
-                  boolean isOther = call(address, current);
+                  Found found = call(address, current);
+                  if (found != Found.REFUSING) {
+                    refusing.remove(address);
+                  }
+                  boolean isOther = found == Found.OTHER || found == Found.REFUSING;
                   otherAnswers.updateAndGet(before -> isOther ? before + 1 : 0);
                 }));
         Thread.sleep(otherAnswers.get() < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
@@ -109,42 +135,54 @@ final class PredecessorWatch {
     }
   }
 
-  /** Retires a predecessor's node if one is there. Returns whether something else answered. */
-  private boolean call(String address, Predecessors predecessors) {
+  /** Retires a predecessor's node if one is there. */
+  private Found call(String address, Predecessors predecessors) {
     if (predecessors.databases().isEmpty() || predecessors.ownAddresses().contains(address)) {
-      return false;
+      return Found.NOBODY;
     }
     try {
       // One connection for both calls, since a restarted node waits only so long.
       return StatusCall.connect(
-          port, address, TIMEOUT, connection -> !retires(connection, address, predecessors));
+          port, address, TIMEOUT, connection -> retire(connection, address, predecessors));
     } catch (SocketException
         | EOFException
         | SocketTimeoutException
         | UnknownHostException nobody) {
-      return false;
+      return Found.NOBODY;
     } catch (IOException other) {
       // A forwarder with nobody behind it hangs up during the handshake.
-      return !(other.getCause() instanceof EOFException
-          || other.getCause() instanceof SocketException);
+      return other.getCause() instanceof EOFException || other.getCause() instanceof SocketException
+          ? Found.NOBODY
+          : Found.OTHER;
     }
   }
 
-  private boolean retires(StatusCall connection, String address, Predecessors predecessors)
+  private Found retire(StatusCall connection, String address, Predecessors predecessors)
       throws IOException {
     Reply.OwnLog node = connection.ask(new Request.Admin.DescribeOwn(), Reply.OwnLog.class);
     if (node.rehearsal() || !predecessors.databases().contains(node.identity())) {
-      return false;
+      return Found.OTHER;
     }
     node.members().forEach(member -> watch(member.address()));
-    connection.ask(
-        new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0),
-        Reply.Done.class);
+    Reply reply =
+        connection.ask(
+            new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0),
+            Reply.class);
+    if (reply instanceof Reply.Refused refusal) {
+      if (refusing.add(address)) {
+        LOG.error(
+            "Node {} of a replaced database runs at {}, and refuses to retire: {}. Stop it for good",
+            node.node(),
+            address,
+            refusal.message());
+      }
+      return Found.REFUSING;
+    }
     LOG.warn(
         "Retired node {} of a replaced database, which ran at {} with commits up to {}. `keelson salvage` can read its folder",
         node.node(),
         address,
         node.commitNumber());
-    return true;
+    return Found.RETIRED;
   }
 }

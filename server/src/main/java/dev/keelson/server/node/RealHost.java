@@ -372,6 +372,7 @@ final class RealHost implements Host, Closeable {
             network.brokenBulkLinks(logic().members()),
             disk.gauges(),
             jvm.gauges(),
+            predecessors.gauges(certificates.filter(CertificateWatch::namesNoDatabase).isPresent()),
             certificates.map(CertificateWatch::gauges).orElse(List.of()))
         .flatMap(List::stream)
         .toList();

@@ -13,6 +13,8 @@ import dev.keelson.server.wire.PeerMessage.Report;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica of shard 0 moves to the one node of four that has none. */
 class MoveGuardsTest {
@@ -21,6 +23,27 @@ class MoveGuardsTest {
   private final int leaving = before.stream().filter(node -> node > 2).findFirst().orElseThrow();
   private final int joining =
       IntStream.rangeClosed(1, 4).filter(node -> !before.contains(node)).findFirst().orElseThrow();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesAreMeasuredOnlyWhileAReplicaFindsNoRoom(boolean hasDied) {
+    cluster.nodes().forEach(node -> node.diskFull = true);
+    cluster.run(5000);
+    assertThat(cluster.node(1).measuresCopies).isFalse();
+    if (hasDied) {
+      cluster.node(leaving).crash();
+      cluster.run(300_000);
+    } else {
+      cluster.connect(1, "admin").ask(new Request.Admin.DrainNode(leaving));
+    }
+    cluster.run(15_000);
+    assertThat(shard().replicas()).contains(leaving);
+    assertThat(cluster.node(1).measuresCopies).isTrue();
+
+    cluster.nodes().forEach(node -> node.diskFull = false);
+    cluster.runUntil(() -> shard().replicas().contains(joining));
+    cluster.runUntil(() -> !cluster.node(1).measuresCopies);
+  }
 
   @Test
   void commitIsRefusedIfItsShardMovedDuringStaging() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More is deleted from a real store than the history's share, and small commits follow. */
 class MassDeletionTest {
@@ -85,6 +86,21 @@ class MassDeletionTest {
     commitSmallChanges();
     settle();
     assertThat(horizon).isEqualTo(deletion);
+  }
+
+  /** Only deletions are weighed, so the part looks small and stays open. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void overwritingMoreThanTheShareWithSmallValuesTakesNoLaterCommitWithIt() throws Exception {
+    load(256 << 10);
+    long overwriting = ++number;
+    for (int object = 0; object < objects; object++) {
+      history.add(idOf(object), number, false, new byte[1]);
+    }
+    tick();
+    commitSmallChanges();
+    settle();
+    assertThat(horizon).isEqualTo(overwriting);
   }
 
   @Test

@@ -29,6 +29,9 @@ final class Cable implements AutoCloseable {
   final List<Strand> strands = new CopyOnWriteArrayList<>();
   volatile Predicate<Hello> refuses = _ -> false;
 
+  /** A connection sticks at its first full-sized packet, as on a path whose MTU is too small. */
+  volatile boolean dropsFullPackets;
+
   private final ServerSocket port = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
 
@@ -77,10 +80,13 @@ final class Cable implements AutoCloseable {
     }
   }
 
-  private static void carry(Strand strand, Socket from, Socket to) throws IOException {
+  private void carry(Strand strand, Socket from, Socket to) throws IOException {
     byte[] piece = new byte[1400];
     try (to) {
       for (int count; (count = from.getInputStream().read(piece)) > 0; ) {
+        if (dropsFullPackets && count == piece.length) {
+          strand.isDead = true;
+        }
         if (!strand.isDead) {
           Thread.sleep(strand.pausePerPiece);
           to.getOutputStream().write(piece, 0, count);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two members, each of which reaches the other through a cable. */
 @Timeout(90)
@@ -119,6 +120,22 @@ class DeadLinksTest {
     toTwo.refuses = _ -> false;
     Puppet.await(() -> isBulkWorking(one, 2));
     assertThat(two.messages).as("no ping reaches the logic").isEmpty();
+  }
+
+  /** Pings are small, so each new connection looks sound until a large message sticks in it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aPathThatDropsOnlyFullSizedPacketsIsNotReportedAsWorking() throws Exception {
+    toOne.dropsFullPackets = true;
+    toTwo.dropsFullPackets = true;
+    one.order(host -> host.send(2, piece(10 * 1400)));
+    one.linksDown.take();
+
+    long end = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (System.nanoTime() < end) {
+      assertThat(isBulkWorking(one, 2)).isFalse();
+      Thread.sleep(10);
+    }
   }
 
   private static PeerMessage piece(int bytes) {

@@ -71,6 +71,8 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   public boolean quarantined;
 
+  public boolean measuresCopies;
+
   private final ScriptedNetwork<L> network;
   private final Program<L> program;
   private final SplittableRandom random;
@@ -271,6 +273,11 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
     DiskSpace space = diskOverfull ? DiskSpace.OVERFULL : Host.super.diskSpace();
     return (overdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : space)
         .withReserve(workingBytes, marginBytes);
+  }
+
+  @Override
+  public void measureCopies(boolean exactly) {
+    measuresCopies = exactly;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
@@ -20,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,6 +235,10 @@ public final class CredentialsCommand {
       return 0;
     }
 
+    private static String nameIn(Path credentials) throws IOException {
+      return Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
+    }
+
     /** The clients that the folder notes as revoked, but for those that the database has too. */
     private List<String> newlyNoted(ClientOptions options, Path own) throws IOException {
       if (!folder.get().hasIssued(own)) {
@@ -242,6 +249,9 @@ public final class CredentialsCommand {
       try (AdminClient admin = AdminClient.connect(options)) {
         names.removeAll(admin.describe().revoked());
       }
+      if (names.remove(nameIn(own))) {
+        names.addLast(nameIn(own)); // It is refused, which must not hold up the others.
+      }
       if (names.isEmpty()) {
         out().println("All that the folder notes are revoked already.");
       }
@@ -249,9 +259,10 @@ public final class CredentialsCommand {
     }
 
     private void revokeOne(String name, ClientOptions options, Path own) throws IOException {
-      if (Credentials.subjectOf(Credentials.load(own).certificate()).name().equals(name)) {
+      if (nameIn(own).equals(name)) {
         throw new CommandException(
-            "That would shut you out. Issue another admin's credentials, and revoke with those.");
+            "Revoking %s would shut you out. Issue another admin's credentials, and revoke with those."
+                .formatted(name));
       }
       ClusterFolder issuer = folder.get();
       boolean checked = issuer.listsNames() && issuer.hasIssued(own);
@@ -267,6 +278,24 @@ public final class CredentialsCommand {
       }
       if (!database.rehearsal()) {
         Rehearsals.revoke(name, database, options, issuer, out());
+        if (!database.source().isEmpty() && !ClusterFolder.isNodeName(name)) {
+          reportFoldersWithoutNote(issuer.issuersOf(own));
+        }
+      }
+    }
+
+    private void reportFoldersWithoutNote(List<ClusterFolder> issuers) throws IOException {
+      Set<Path> paths = new LinkedHashSet<>();
+      for (ClusterFolder issuer : issuers) {
+        issuer.forerunners().stream()
+            .filter(one -> !one.isWritable())
+            .forEach(one -> paths.add(one.path()));
+      }
+      for (Path path : paths) {
+        out()
+            .printf(
+                "It is not noted in %s, which is missing or read-only. Revoke it again if you go back to that cluster.%n",
+                Printable.printable(path.toString()));
       }
     }
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +50,15 @@ final class RenewCommand extends Subcommand {
     } else if (host != null && !IPAddress.isValid(host) && !host.matches("[\\w.-]+")) {
       throw misuse("--host takes a name or an IP address, without a port");
     }
-    folder.get().requireSecured();
-    boolean shutsOutOld = folder.get().becomeExclusiveIfAllNodesAreIn(targets);
-    for (Path target : targets) {
-      renew(target, folder.get());
+    ClusterFolder cluster = folder.get();
+    cluster.requireSecured();
+    List<Path> due = checkedTargets(cluster);
+    boolean shutsOutOld = cluster.wouldBecomeExclusive(due);
+    for (Path target : due) {
+      renew(target, cluster, shutsOutOld);
     }
     if (shutsOutOld) {
+      cluster.becomeExclusive();
       out()
           .println(
               "The nodes now refuse any node's certificate from before 0.6.0, so copy them all before you restart one.");
@@ -62,18 +66,35 @@ final class RenewCommand extends Subcommand {
     return 0;
   }
 
-  private void renew(Path target, ClusterFolder cluster) throws IOException {
-    Credentials.Subject holder =
-        Credentials.subjectOf(CertificateAuthority.readCertificate(target.resolve("cert.pem")));
-    if (cluster.revoked().contains(holder.name())) {
-      throw new CommandException(holder.name() + " was revoked, which is for ever.");
-    } else if (host != null && (!holder.isNode() || targets.size() > 1)) {
-      throw misuse("--host goes with the credentials of one node");
+  /** A replaced node's folder stays beside the others, so among several it is passed over. */
+  private List<Path> checkedTargets(ClusterFolder cluster) throws IOException {
+    List<Path> due = new ArrayList<>();
+    for (Path target : targets) {
+      Credentials.Subject holder = holderOf(target);
+      if (host != null && (!holder.isNode() || targets.size() > 1)) {
+        throw misuse("--host goes with the credentials of one node");
+      } else if (!cluster.revoked().contains(holder.name())) {
+        due.add(target);
+      } else if (holder.isNode() && targets.size() > 1) {
+        out().printf("Skipped %s, which was revoked.%n", Printable.printable(holder.name()));
+      } else {
+        throw new CommandException(holder.name() + " was revoked, which is for ever.");
+      }
     }
+    return due;
+  }
+
+  private static Credentials.Subject holderOf(Path target) throws IOException {
+    return Credentials.subjectOf(CertificateAuthority.readCertificate(target.resolve("cert.pem")));
+  }
+
+  private void renew(Path target, ClusterFolder cluster, boolean isWithAllNodes)
+      throws IOException {
+    Credentials.Subject holder = holderOf(target);
     long usualDays =
         holder.isNode() ? CertificateAuthority.LIFE.toDays() : CredentialsCommand.USUAL_DAYS;
     Duration life = Duration.ofDays(days == null ? usualDays : days);
-    Instant end = cluster.renew(target, life, host).getNotAfter().toInstant();
+    Instant end = cluster.renew(target, life, host, isWithAllNodes).getNotAfter().toInstant();
     out()
         .printf(
             "Renewed the certificate of %s (%s) in %s until %s.%n",

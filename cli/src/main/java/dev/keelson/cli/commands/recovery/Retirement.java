@@ -122,6 +122,9 @@ final class Retirement {
           .unreached()
           .forEach(database -> out.printf("Gone, by your word: database %016x.%n", database));
       report(rivals);
+      if (!rivals.missing().isEmpty() && !rivals.isOriginal(folder.database())) {
+        reportUnreadFolders(folder);
+      }
     }
   }
 
@@ -324,6 +327,21 @@ final class Retirement {
       return true;
     } catch (KeelsonException e) {
       return false;
+    }
+  }
+
+  /** With its nodes gone, an original's folder may be the only record of a revocation. */
+  private void reportUnreadFolders(ClusterFolder given) throws IOException {
+    Set<Path> unread = new LinkedHashSet<>();
+    for (ClusterFolder issuer : given.issuersOf(cluster.credentials())) {
+      issuer.forerunners().stream()
+          .filter(one -> !one.isReadable())
+          .forEach(one -> unread.add(one.path()));
+    }
+    for (Path path : unread) {
+      out.printf(
+          "%s cannot be read, so names that only it lists as revoked are let in. If it has moved, run `keelson promote` again with it as --folder.%n",
+          Printable.printable(path.toString()));
     }
   }
 

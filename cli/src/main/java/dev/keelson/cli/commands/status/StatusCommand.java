@@ -65,6 +65,13 @@ public final class StatusCommand extends Subcommand {
     warnOf(expiriesIn(cluster.credentials()));
     Health health = progress().await(cluster, wait, Health::settled);
     warnOf(Expiry.ofNodes(health, Instant.now()));
+    if (health.nodes().stream()
+        .anyMatch(node -> node.measures().getOrDefault("cannot_retire", 0L) > 0)) {
+      err()
+          .println(
+              "Warning: Nodes whose certificates name no database cannot retire the original if it comes back."
+                  + " Give the credentials of all nodes to one `keelson credentials renew`.");
+    }
     List<SiteStatus> sites =
         SiteSurvey.take(
             cluster,

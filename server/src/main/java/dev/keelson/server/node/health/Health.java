@@ -268,6 +268,10 @@ public record Health(
     }
     nodes.stream().filter(Member::isThrottling).map(Health::throttling).forEach(problems::add);
     nodes.stream().filter(Member::failsReads).map(Health::failedReads).forEach(problems::add);
+    if (nodes.stream().anyMatch(node -> node.measures.getOrDefault("unretired_nodes", 0L) > 0)) {
+      problems.addFirst(
+          "A node of the database that this one replaced runs, refuses to retire, and may take commits. Stop it for good. The voters' logs have its address.");
+    }
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state =
         !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
