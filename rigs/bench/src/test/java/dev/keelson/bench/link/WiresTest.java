@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class WiresTest {
   void unevenDelaysKeepTheOrderAndTheEndComesLast() throws IOException {
     byte[] sent = new byte[2000];
     new SplittableRandom(1).nextBytes(sent);
-    try (var wires = new Wires(new Wires.Shape(1, 0, true, 1), 1);
+    try (var wires = new Wires(new Wires.Shape(1, 0, true, 1), List.of());
         var server = new ServerSocket(0, 0, LOOPBACK)) {
       String proxy = wires.proxy("127.0.0.1:" + server.getLocalPort());
       try (var caller = new Socket(LOOPBACK, URI.create("//" + proxy).getPort())) {
@@ -36,7 +37,7 @@ class WiresTest {
 
   @Test
   void theBareRoundTripCrossesTheDelay() throws InterruptedException {
-    try (var wires = new Wires(new Wires.Shape(20, 0, false, 1), 1)) {
+    try (var wires = new Wires(new Wires.Shape(20, 0, false, 1), List.of(() -> {}))) {
       var _ = wires.proxy("127.0.0.1:1");
       try (LinkMeter meter = wires.meter()) {
         LinkUse use = meter.take();
