@@ -23,13 +23,20 @@ The earlier entry tried a larger transaction, which killed the nodes at 320 MB, 
 
 **A wrong guess.** Claims were first left to the commit that meets them. A test showed an undo stopping after five parts at a claim that had been there from the start, and a claim lasts for days. They are now checked first. Locks are brief, and still stop only their part.
 
+**Tried at size,** once each, on four shared cores with the nodes in a test's process.
+
+| deletion | heap of the undo | result |
+|---|---|---|
+| 80,000 members of 3 KB in one chain of declared references, with a unique key and a set | 128 MiB | Killed with SIGKILL after 21 parts and 16 s. A second run finished it in 28 s, at part 150, and the table passed its check |
+| 20 objects of 16 MiB | 160 MiB | Undone in 20 parts |
+
 **What is left.**
 
 - A group must fit one transaction. No order of true values keeps `restrict()` on a cycle of over 64 MiB, so that is refused before anything changes. So are changes to roots, indexes and sets of over 64 MiB. A deleted index does not count, since its inner nodes return like objects, before its root.
 - Readers see the parts, and a sum disagrees with the objects until the last.
 - Nothing pins the history between a crash and the next run.
 - Any commit can imitate a part's message. The undo then leaves that commit's objects as they are.
-- The earlier values are fetched three or four times. Only their sizes and keys are needed for the plan, but the protocol cannot ask for those.
+- The earlier values are fetched up to four times. Only their sizes and keys are needed for the plan, but the protocol cannot ask for those.
 - An undo of just under 64 MiB is one transaction, and needs the heap for that.
 
 **Tests.** `LargeUndoTest` checks the state after every part of seeded, interrupted undos. `SmallHeapTest` undoes 200 MB in a heap of 64 MiB, and `UndoOfLargeDeletion` runs the command.

@@ -13,7 +13,7 @@ public final class UndoIncompleteException extends KeelsonException {
 
   public UndoIncompleteException(long commit, List<Long> parts, RuntimeException cause) {
     super(
-        ("The undo of commit %d is unfinished, and some of its objects are back (parts committed:"
+        ("The undo of commit %d is unfinished, and only some objects may be back (parts committed:"
                 + " %d). Run the same undo again to finish it. It stopped because: %s")
             .formatted(commit, parts.size(), cause.getMessage()),
         cause);
