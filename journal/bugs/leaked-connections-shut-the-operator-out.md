@@ -35,3 +35,13 @@ The handshake succeeded, and the node then hung up without a word, which a clien
 
 An independent model tester found that `log`, `claims`, `get` and `baseline` connected as workstations, though `baseline drop` is the way out of a full disk. They now open an operator's session, as do `undo`, `export`, `diff`, `check` and `roots`.
 That does not let them into an unfinished restore, which is always a rehearsal and so still takes `--rehearsal`. The same test in `NodeBoundsTest` runs three of them.
+
+## Without epoll, closed connections kept their descriptors
+
+An independent model tester had 24 threads connect to a full node of 256 files and vanish. Its descriptors ran out, and it halted at its next history file. With epoll, or with 1,024 files, it did not.
+The limit counted a connection as gone once it was closed, but the JDK frees the descriptor only when every selector that had the socket has run again, and the handshake threads were busy. A closed connection now counts until then, which is checked after 1 ms and then less often.
+Waiting for one turn of the connection's last thread would not do, since it passes through up to three. `ConnectionLimitTest.aClosedSocketCountsUntilEverySelectorHasLetGoOfItsDescriptor`.
+
+## A site node ignored its limit on files
+
+It took 4,096 connections whatever it could open, so with 1,024 files the same tester used them all up before the room for visitors began. Workstations now get half of the files at most. `SiteServerTest.givesWorkstationsOnlyHalfOfItsOpenFiles`.

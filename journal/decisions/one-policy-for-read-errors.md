@@ -21,7 +21,7 @@ The first two were reported. The others were found by listing every read.
 ## The decision
 
 `DiskReads` makes every read, and throws only two things: `ReadFailedException` while the error may pass, and `UnusableFolderException` for damage. It logs the file and counts the error, so no caller has to.
-It tracks failing sectors by file, and a thread reads them again every five seconds. So "a minute of errors" means that, and a read that succeeds does no bookkeeping.
+It tracks failing sectors by file, and a thread reads them again every five seconds. So "a minute of errors" means that, and while none fails, a read that succeeds does no bookkeeping.
 
 The logic reads through `Host.readStore` and `readHistory`, which demand the result for an unreadable disk. So a job's sequel always runs, and its next tick decides from the state. The host's own jobs are loops in a `Worker`, which halts the node if one ends in any way.
 
@@ -45,3 +45,8 @@ A failed write, `stat` or listing of a folder still halts the node.
 
 An independent model tester failed every read on all three nodes for 58 s. Nothing was lost, but cold reads failed while `status` said healthy: a node that goes on had only a counter to show.
 The gauge `disk_unreadable_files` now counts the files within their minute, and `status` is degraded and names the node. It does not say unavailable, even if all nodes report it, since they may have failed at different sectors. An error is known only once something has read there.
+
+## An error that ended in the minute's last seconds was remembered
+
+The same tester failed reads for 59 s, and half a minute later for 2 s, and a page was declared damaged. A sector was not read again once its entry was a minute old, though its last recheck might have come at 55 s. The tests' passing error lasts 54 s, and so missed it.
+A sector is now left alone only after a recheck has failed past the minute, and a good read of the bytes that failed forgets it, as in 0.6.0. A first try let any good read in the same 4 KiB do so, and then a bad spot beside a busy one never became damage. `DiskReadsTest` has both.

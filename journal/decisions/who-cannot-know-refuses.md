@@ -57,3 +57,5 @@ The tester also found these:
 
 The manual's renewal of all nodes failed at the folder of a replaced node. By then it had marked the cluster's folder as exclusive, so the next routine renewal of one node cut that node off. The mark is now written last, and revoked nodes are skipped and not counted.
 "All nodes" still means those whose folders are in the cluster's, which keeps no other list. `RenewalTest` has a folder that has moved away as an expected failure.
+
+The rehearsal's refusal recommends `credentials renew`, which would certify a name that only the original's folder listed as revoked. `issue` and `renew` now read the folders that the authority came through too.

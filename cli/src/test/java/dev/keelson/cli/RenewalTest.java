@@ -104,6 +104,21 @@ class RenewalTest {
   }
 
   @Test
+  void aRestoresFolderCertifiesNoNameThatTheOriginalsHasRevokedSince() throws IOException {
+    ClusterFolder original = init("original", LoopbackPorts.reserve());
+    Path ann = scratch.resolve("ann");
+    List<Object> issue = List.of("credentials", "issue", "--name=ann", "--role=reader", "--out");
+    keelson(issue, ann, "--folder", original.path()).succeeds();
+    List<Object> restored = List.of("--folder", scratch.resolve("restored"));
+    keelson("init", restored, "--authority-from", original.path(), LoopbackPorts.reserve())
+        .succeeds();
+    original.noteRevoked(List.of("ann"));
+
+    keelson("credentials", "renew", restored, ann).failsWith("ann was revoked");
+    keelson(issue, scratch.resolve("again"), restored).failsWith("ann was revoked");
+  }
+
+  @Test
   void oldAndRenewedCredentialsWorkTogetherOnARunningNode() throws Exception {
     String address = LoopbackPorts.reserve();
     ClusterFolder cluster = init("cluster", address);

@@ -434,6 +434,11 @@ public record ClusterFolder(Path path) {
     return lines(revokedFile());
   }
 
+  /** Whether it notes that name as revoked. For a client's, a forerunner's note counts too. */
+  public boolean hasRevoked(String name) throws IOException {
+    return (isNodeName(name) ? revoked() : sharedLines(ClusterFolder::revokedFile)).contains(name);
+  }
+
   private static List<String> lines(Path file) throws IOException {
     return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }

@@ -1,11 +1,13 @@
 package dev.keelson.site.host;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Renewable;
 import dev.keelson.site.SiteNode;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -53,7 +55,7 @@ public final class SiteServer implements AutoCloseable {
    */
   public SiteServer(ClientOptions cluster, InetSocketAddress listen, Path data, long diskLimitBytes)
       throws IOException {
-    this(cluster, listen, data, diskLimitBytes, MAX_CONNECTIONS);
+    this(cluster, listen, data, diskLimitBytes, connectionsForOpenFiles());
   }
 
   SiteServer(
@@ -128,6 +130,14 @@ public final class SiteServer implements AutoCloseable {
       throw new IOException(folder + " does not hold the credentials of " + name);
     }
     return loaded;
+  }
+
+  /** The other half of the files is for visitors, pages and credentials. */
+  private static int connectionsForOpenFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && unix.getMaxFileDescriptorCount() > 0
+        ? (int) Math.min(MAX_CONNECTIONS, unix.getMaxFileDescriptorCount() / 2)
+        : MAX_CONNECTIONS;
   }
 
   private void accept() {

@@ -125,7 +125,7 @@ public final class CredentialsCommand {
         throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
       } else if (target == null && !name.matches("\\w[\\w.@-]*")) {
         throw misuse("This name is no good for a folder, so give --out");
-      } else if (cluster.revoked().contains(name)) {
+      } else if (cluster.hasRevoked(name)) {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
       CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));

@@ -73,7 +73,7 @@ final class RenewCommand extends Subcommand {
       Credentials.Subject holder = holderOf(target);
       if (host != null && (!holder.isNode() || targets.size() > 1)) {
         throw misuse("--host goes with the credentials of one node");
-      } else if (!cluster.revoked().contains(holder.name())) {
+      } else if (!cluster.hasRevoked(holder.name())) {
         due.add(target);
       } else if (holder.isNode() && targets.size() > 1) {
         out().printf("Skipped %s, which was revoked.%n", Printable.printable(holder.name()));

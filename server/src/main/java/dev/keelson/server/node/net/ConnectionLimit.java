@@ -8,10 +8,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Keeps accepted connections within what the process has, so that the store can always open a file,
@@ -40,6 +42,9 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private static final int LEAST_FILES = 256;
 
   private static final int MOST_KEPT_FILES = 4096;
+
+  private static final Duration FIRST_RECHECK = Duration.ofMillis(1);
+  private static final Duration LONG_RECHECK = Duration.ofMillis(64);
 
   private final long files;
   private final int limit;
@@ -131,7 +136,21 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private synchronized void onClosed(Channel listener, Channel channel) {
     byUse.values().forEach(channels -> channels.remove(channel));
-    if (open-- == limit && listener.isOpen()) {
+    release(listener, channel, FIRST_RECHECK);
+  }
+
+  /** A closed connection counts for as long as it holds a descriptor. */
+  private synchronized void release(Channel listener, Channel channel, Duration pause) {
+    if (Transport.holdsDescriptor(channel)) {
+      Duration next = pause.compareTo(LONG_RECHECK) < 0 ? pause.multipliedBy(2) : pause;
+      try {
+        var _ =
+            Background.schedule(
+                listener.eventLoop(), pause, () -> release(listener, channel, next));
+      } catch (RejectedExecutionException stopped) {
+        // The node has stopped, and accepts no more.
+      }
+    } else if (open-- == limit && listener.isOpen()) {
       listener.config().setAutoRead(true);
     }
   }

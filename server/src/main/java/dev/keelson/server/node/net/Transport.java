@@ -39,6 +39,11 @@ public final class Transport {
     return EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
   }
 
+  /** NIO frees a closed socket's descriptor only once each selector that had it has run again. */
+  static boolean holdsDescriptor(Channel closed) {
+    return closed instanceof NioSocketChannel nio && nio.unsafe().ch().isRegistered();
+  }
+
   /**
    * Has TCP send each burst at once, where the system would pace it. BBR spreads a step's messages
    * over the time until the next step, and shrinks its window to four packets every ten seconds.

@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.server.node.net.ConnectionLimit.Use;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +43,34 @@ class ConnectionLimitTest {
 
     assertThat(needed).allMatch(Channel::isOpen);
     assertThat(workstations).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  void aClosedSocketCountsUntilEverySelectorHasLetGoOfItsDescriptor() throws Exception {
+    EmbeddedChannel port =
+        new EmbeddedChannel(new ConnectionLimit(1024, 0, new ConnectionFaults(1)));
+    EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (Selector busy = Selector.open();
+        SocketChannel socket = SocketChannel.open()) {
+      Channel oldest = new NioSocketChannel(socket);
+      socket.register(busy, 0);
+      thread.register(oldest).sync();
+      port.writeInbound(oldest);
+      port.writeInbound(new EmbeddedChannel()); // There is room for two, so the oldest gives way.
+      oldest.closeFuture().sync();
+      thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+      assertThat(acceptsAfterASecond(port)).isFalse();
+
+      busy.selectNow();
+
+      assertThat(acceptsAfterASecond(port)).isTrue();
+    }
+  }
+
+  private static boolean acceptsAfterASecond(EmbeddedChannel port) {
+    port.advanceTimeBy(1, TimeUnit.SECONDS);
+    port.runPendingTasks();
+    return port.config().isAutoRead();
   }
 
   private static ConnectionLimit withFiles(int files) {

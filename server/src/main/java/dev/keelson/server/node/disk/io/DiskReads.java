@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +63,9 @@ public final class DiskReads {
 
   private record Sector(Path file, long offset) {}
 
+  /** When a sector began to fail, and which of its bytes that read asked for. */
+  private record Failure(long sinceMicros, long from, long to) {}
+
   /** An error of the device, which will either pass or become damage. */
   private static final class DeviceError extends IOException {
     private static final long serialVersionUID = 1;
@@ -87,7 +91,10 @@ public final class DiskReads {
   private final long graceMicros;
   private final Faults faults;
   private final Clock clock;
-  private final Map<Sector, Long> failingSince = new ConcurrentHashMap<>();
+  private final Map<Sector, Failure> failures = new ConcurrentHashMap<>();
+
+  /** Those of them whose recheck has failed after their minute. */
+  private final Set<Sector> lost = ConcurrentHashMap.newKeySet();
 
   /** When each file's error was logged, which happens once a minute. */
   private final Map<Path, Long> loggedMicros = new ConcurrentHashMap<>();
@@ -131,7 +138,11 @@ public final class DiskReads {
     int length = into.remaining();
     try {
       faults.beforeRead(file, offset, length);
-      return channel.read(into, offset);
+      int read = channel.read(into, offset);
+      if (!failures.isEmpty()) {
+        forget(file, offset, offset + read);
+      }
+      return read;
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException e) {
@@ -195,7 +206,10 @@ public final class DiskReads {
    * lie a minute apart would look like one that has lasted.
    */
   public void recheck() {
-    failingSince.entrySet().removeIf(failing -> isOver(failing.getKey(), failing.getValue()));
+    lost.retainAll(failures.keySet());
+    failures
+        .entrySet()
+        .removeIf(failing -> isOver(failing.getKey(), failing.getValue().sinceMicros));
     loggedMicros.values().removeIf(at -> clock.nowMicros() - at >= IO_ERROR_GRACE_MICROS);
   }
 
@@ -207,17 +221,28 @@ public final class DiskReads {
   /** How many files have an error that may still pass. Damage is reported by the file's owner. */
   public long failingFiles() {
     long now = clock.nowMicros();
-    return failingSince.entrySet().stream()
-        .filter(failing -> now - failing.getValue() < graceMicros)
+    return failures.entrySet().stream()
+        .filter(failing -> now - failing.getValue().sinceMicros < graceMicros)
         .map(failing -> failing.getKey().file)
         .distinct()
         .count();
   }
 
+  /** These bytes were read. A device's own sectors may be smaller, so others prove nothing. */
+  private void forget(Path file, long from, long to) {
+    for (long at = from & -SECTOR_BYTES; at < to; at += SECTOR_BYTES) {
+      failures.computeIfPresent(
+          new Sector(file, at),
+          (_, failure) -> from <= failure.from && failure.to <= to ? null : failure);
+    }
+  }
+
   /** A lost sector is left alone, since a disk may stall for seconds at each try. */
   private boolean isOver(Sector sector, long sinceMicros) {
     long ageMicros = clock.nowMicros() - sinceMicros;
-    if (ageMicros >= graceMicros) {
+    if (ageMicros < graceMicros) {
+      lost.remove(sector); // It has answered since, and failed anew.
+    } else if (lost.contains(sector)) {
       return ageMicros >= FORGET_MICROS;
     }
     try (FileChannel channel = FileChannel.open(sector.file)) {
@@ -225,6 +250,9 @@ public final class DiskReads {
       channel.read(ByteBuffer.allocate(SECTOR_BYTES), sector.offset);
       return true;
     } catch (IOException e) {
+      if (ageMicros >= graceMicros) {
+        lost.add(sector);
+      }
       return e instanceof NoSuchFileException;
     }
   }
@@ -236,10 +264,13 @@ public final class DiskReads {
     long oldest = now;
     for (long at = offset & -SECTOR_BYTES; at < offset + length; at += SECTOR_BYTES) {
       Sector sector = new Sector(file, at);
-      if (failingSince.size() < MAX_SECTORS) {
-        failingSince.putIfAbsent(sector, now);
+      if (failures.size() < MAX_SECTORS) {
+        long to = Math.min(at + SECTOR_BYTES, offset + length);
+        failures.putIfAbsent(sector, new Failure(now, Math.max(at, offset), to));
       }
-      oldest = Math.min(oldest, failingSince.getOrDefault(sector, now));
+      if (failures.get(sector) instanceof Failure failure) {
+        oldest = Math.min(oldest, failure.sinceMicros);
+      }
     }
     String problem = "byte %d cannot be read (%s)".formatted(offset, error.getMessage());
     if (now - oldest >= graceMicros) {
