@@ -11,6 +11,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.internal.AdminClient;
@@ -33,12 +34,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -403,6 +406,30 @@ class MemorySessionRestoreTest extends RestoreFixture {
     assertThat(List.of(bore(main), bore(moved))).containsExactly(15, 20);
     assertThatThrownBy(() -> db.write(tx -> tx.create(new Link(held))))
         .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A comparison with the old Ref just fails, and the library cannot see it",
+      withExceptions = AssertionError.class)
+  void takingAHeldRefOffAListAfterItsIdHasMovedWorksOrIsRefused() {
+    record Route(List<Ref<Pipe>> pipes) {}
+    Ref<Route> route = db.update(tx -> tx.create(new Route(List.of())));
+    Path backup = backup(original);
+    Ref<Pipe> held = copyOnANewShard();
+    session.write("list", tx -> tx.modify(route, _ -> new Route(List.of(held))));
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+
+    UnaryOperator<Route> withoutIt =
+        old -> new Route(old.pipes.stream().filter(pipe -> !pipe.equals(held)).toList());
+    try {
+      session.write("take off", tx -> tx.modify(route, withoutIt));
+      session.save();
+    } catch (KeelsonException refused) {
+      // Then nothing was saved.
+    }
+    assertThat(db.<Route>read(view -> view.get(route)).pipes).isEmpty();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostCapacityTest {
   private static final long MARGIN = 50;
@@ -62,7 +63,24 @@ class LostCapacityTest {
     }
   }
 
-  /** A stated limit: with no record of an earlier capacity, the disk is simply full. */
+  @Test
+  @ExpectedToFail(
+      value = "A folder of 0.5.0 has no record of its earlier capacity",
+      withExceptions = AssertionError.class)
+  void soIsOneThatFilledItBeforeTheFirstStart(@TempDir Path folder) throws Exception {
+    long limit = 64 << 20;
+    var settings = new Disk.Settings(folder, 1, 0, limit, HistoryLimits.DEFAULT);
+    Disk.open(settings, _ -> {}, _ -> {}).close();
+    Files.deleteIfExists(folder.resolve("capacity"));
+    try (var other = new RandomAccessFile(folder.resolve("other").toFile(), "rw")) {
+      other.setLength(limit);
+    }
+    try (Disk disk = Disk.open(settings, _ -> {}, _ -> {})) {
+      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.OVERFULL);
+    }
+  }
+
+  /** With no record of an earlier capacity, the disk is simply full. */
   @Test
   @Timeout(120)
   void aDiskThatWasFilledBeforeTheFirstStartIsFullUntilSpaceIsFreed(@TempDir Path folder)
