@@ -14,6 +14,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A client in a program that runs short of threads, files or heap](decisions/a-client-in-a-short-program.md)
 - [A table names its records](decisions/a-table-names-its-records.md)
 - [An export refuses to lose an alternative's edits](decisions/an-export-refuses-to-lose-edits.md)
+- [An undo that no transaction can hold is made in parts](decisions/an-undo-in-parts.md)
 - [Keelson finds dead links itself](decisions/dead-links.md)
 - [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
 - [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
@@ -39,6 +40,8 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Checked and measured
 
+- [An independent test of the editing rules](measurements/independent-test-of-editing.md)
+- [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)
 
