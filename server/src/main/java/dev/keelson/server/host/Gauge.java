@@ -77,8 +77,12 @@ public enum Gauge implements Metric {
   DISK_USED_BYTES("Bytes of disk that this node's data takes."),
   DISK_FREE_BYTES("Bytes of disk that are free for this node."),
   DISK_SPARE_BYTES("Bytes of further data that would fit before the disk counts as full."),
+  DISK_UNREADABLE_FILES("Files with a read error that has neither passed nor lasted a minute."),
   DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
   DISK_FULL("1 while the disk counts as full, and otherwise 0."),
+  CANNOT_RETIRE(
+      "1 if this node's certificate names no database, so that it could not retire a replaced original that came back, and otherwise 0."),
+  UNRETIRED_NODES("Nodes of a replaced original that run, and refuse this node's call to retire."),
   CERTIFICATE_EXPIRY_SECONDS("Seconds until this node's certificate expires, and negative after."),
   AUTHORITY_EXPIRY_SECONDS(
       "Seconds until the authority's certificate expires, and negative after."),
