@@ -13,8 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.LongPredicate;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -27,8 +26,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 public final class UndoPlan {
-  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
-
   private UndoPlan() {}
 
   /**
@@ -37,6 +34,7 @@ public final class UndoPlan {
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
    * @param messages gives those of later commits
+   * @param isUnlinked as {@link Undo#skipLinksTo} takes it
    */
   public static Function<Tx, Boolean> of(
       long commit,
@@ -45,7 +43,8 @@ public final class UndoPlan {
       Bookkeeping books,
       Alternatives all,
       LongFunction<String> messages,
-      BooleanSupplier wasEverUndone) {
+      BooleanSupplier wasEverUndone,
+      LongPredicate isUnlinked) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -64,6 +63,7 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
+    undo.skipLinksTo(isUnlinked);
     undo.written()
         .forEach(
             id -> {
@@ -102,8 +102,7 @@ public final class UndoPlan {
     long commit = later;
     boolean isReversed = false;
     while (commit > earlier) {
-      Matcher undo = UNDO.matcher(messages.apply(commit));
-      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+      long undone = UndoCommits.undoneBy(messages.apply(commit));
       commit = undone < commit ? undone : 0;
       isReversed = !isReversed;
     }

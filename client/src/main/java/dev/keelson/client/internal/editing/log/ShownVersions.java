@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,10 @@ public final class ShownVersions {
     long bytes() {
       return PAGE_BYTES + (long) Long.BYTES * numbers.length;
     }
+  }
+
+  private interface Note {
+    void put(long id, long version);
   }
 
   private final long mostBytes;
@@ -100,8 +105,13 @@ public final class ShownVersions {
     return hasForgotten ? Long.MAX_VALUE : last(id);
   }
 
+  /** Any version after this number is a colleague's change that has not been shown. */
+  public synchronized OptionalLong lastOf(long id) {
+    return later.get(id) instanceof Long version ? OptionalLong.of(version) : of(id);
+  }
+
   private long last(long id) {
-    return later.get(id) instanceof Long version ? version : of(id).orElse(0);
+    return lastOf(id).orElse(0);
   }
 
   /** Notes a version that was shown, and that was still current at a commit. */
@@ -110,6 +120,19 @@ public final class ShownVersions {
     long last = pageWith(id) == null ? version : Math.max(last(id), version);
     earliest = Math.min(earliest, currentAt);
     set(id, first, last);
+  }
+
+  /**
+   * Notes a version that the program was given, but may not have displayed. If it is later than the
+   * last one shown it stays news, and a plain put of the object may then come from any version.
+   */
+  public synchronized void putGiven(long id, long version, long currentAt) {
+    if (lastOf(id).orElse(version) < version) {
+      newest = Math.max(newest, version);
+      set(id, 0, last(id));
+    } else {
+      put(id, version, currentAt);
+    }
   }
 
   private void set(long id, long first, long last) {
@@ -163,22 +186,37 @@ public final class ShownVersions {
 
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
   public synchronized void putAll(ShownVersions display, long snapshot, SaveAttempt since) {
+    takeOver(display, (id, version) -> put(id, version, snapshot, since));
+  }
+
+  /** The same for a display that threw. See {@link #putGiven}. */
+  public synchronized void putAllGiven(ShownVersions display, long snapshot, SaveAttempt since) {
+    takeOver(display, (id, version) -> putGiven(id, since.countsAsShown(id, version), snapshot));
+  }
+
+  private void takeOver(ShownVersions display, Note note) {
     display.pages.forEach(
         (pageId, page) -> {
           int index = 0;
           for (long rest = page.slots; rest != 0; rest &= rest - 1) {
-            long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
-            put(id, page.numbers[index++], snapshot, since);
+            note.put(Ids.of(pageId, Long.numberOfTrailingZeros(rest)), page.numbers[index++]);
           }
         });
-    display.later.forEach((id, version) -> put(id, version, snapshot, since));
+    display.later.forEach(note::put);
     hasForgotten |= display.hasForgotten;
   }
 
-  /** See {@link SaveAttempt#countsAsShown}. */
-  public synchronized void onSaved(SaveAttempt save, long commit) {
+  /**
+   * See {@link SaveAttempt#countsAsShown}. A save stays news if it has a colleague's change that
+   * was neither shown nor asked about.
+   */
+  public synchronized void onSaved(SaveAttempt save, long commit, LongPredicate isUnasked) {
     for (int i = 0; i < save.replaced.ids().length; i++) {
-      onSaved(save.replaced.ids()[i], save.replaced.versions()[i], commit);
+      long id = save.replaced.ids()[i];
+      long replaced = save.replaced.versions()[i];
+      if (hasShown(id, replaced) || !isUnasked.test(id)) {
+        onSaved(id, replaced, commit);
+      }
     }
   }
 
