@@ -36,6 +36,7 @@ final class Content {
   }
 
   /** Whether two containers hold the same instances, which is quick to see without writing them. */
+  @SuppressWarnings({"IdentityHashMapUsage", "ReferenceEquality"}) // No equals is trusted.
   private static boolean isCopy(Binding binding, @Nullable Object one, @Nullable Object other) {
     if (one instanceof Map<?, ?> map && other instanceof Map<?, ?> copy) {
       return binding instanceof MapBinding bound
