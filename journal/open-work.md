@@ -10,26 +10,31 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 | Distant offices | [Site nodes](site-nodes.md), and [a bounded share for slow updates](a-third-for-slow-updates.md). [The trial](sites-on-separate-machines.md#the-third-try) was carried at 40,000 | The distant p99 and the plan's are over two long round trips |
 | Tools | [All of the features](a-cad-tools-checklist.md), and [`tool`'s tail](the-tail-of-tool.md) | Crowds on one sum or on rising keys lose over one attempt in twenty. A raw `overwrite` reads one cached root, also without tables |
 | Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C# |
-| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | Three rounds of figures exist only for `peak-a`, and the follower and import were not timed after their last changes. `Placer`, and the client's `Session` and `Tx`, are still too large. The client's `txn` and `cache` have circles of classes |
+| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | Three rounds of figures exist only for `peak-a`, and the follower and import were not timed after their last changes. `Placer` and `Tx` are still too large. The client's `txn` and `cache` have circles of classes |
 
 ## Next
 
 Correctness comes first:
 
-- Work through the known issues in their order.
-- **A redo keeps ids in fewer cases than 0.5.0 promised,** and can still mislead a later edit. [No rule ends both](no-rule-for-ids-suits-every-body.md), short of a key that the program gives each creation.
-- **Also narrower than 0.5.0:** [a default may be stored](a-default-was-stored-though-nobody-set-it.md) where the library cannot tell who set it, some nested records need two `put`s, a merge has no base in more cases, and `addIndex` refuses a key that a constructor supplies.
-- **Fixes that are left to try:** [two drops in a merge](a-merge-hid-a-lost-field-behind-a-shared-one.md#still-open), [a jump in the round trip](a-jump-in-the-round-trip-ends-a-lock.md), revocations that the authority signs, a rehearsal that asks 0.5.0 for revoked names, and a note of the last commit away from the cache's disk.
-- [Starved nodes](starved-nodes-collapsed.md) still fail some calls, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. Large undos and imports are still refused.
-- [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
-- The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts and the torture seed that fail](scripts-on-other-seeds.md).
-- The fixes added far more code than they removed. Session files across copies and restores, `Bookkeeping`, `Counterparts`, `Carriers`, `NestedAbsences` and `Backfill` are where a simpler rule would gain most.
+- **The two rows on lost work** in the known issues. For the `Ref` that a restore moves, try a clash that tells the user of the new id, as edits of plain bytes already get. For the history, weigh a span by the bytes that its commits replace, as it now is by those that they delete.
+- **A second independent test of editing.** [The first](measurements/independent-test-of-editing.md) found five silent losses, and nobody has tried to break their fixes. It did not try fail-overs, saves in doubt or expired history. Nor has anybody tried the fixes that followed [the test of recovery](measurements/independent-test-of-recovery-and-revocation.md).
+- The record of all promises under faults has not been repeated on 0.7.0, and its list still has 0.6.0's rules for redo, merge and put.
+- A lasting read error in an index or the log stops a node, and is not repaired from its peers. A failed write or folder listing halts it.
+- The known issues on offline reads, a full stack and busy carriers have not been touched.
+- Four known issues became stated limits with a refusal, and were not fixed: an import of very many roots, the undo of a very old addition, very many unmarked old sets, and writes past a slow disk's limit. [A large undo](decisions/an-undo-in-parts.md) is still refused if constraints tie over 64 MiB together.
+- The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
 
-Then speed:
+Then speed. [Where the round trips go](measurements/where-the-round-trips-go.md) ranks the waits, and [the benchmark's page](../docs/benchmarks.md) has a recipe that shows a backlog on four cores.
 
-1. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
-2. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
-3. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
+1. The hop between busy nodes, which grows from 1.2 bare round trips to 6.3.
+2. Reservations in `swarm`, which are 90% of its slowest updates.
+3. The plan's decision, and its writers' needless first run.
+4. Workstations that leave a slow gateway. One machine has not shown that fault yet, since its nodes had CPU to spare.
+5. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
+
+Every pair of nodes now keeps two connections open, and [pings the quiet ones](decisions/dead-links.md). That has not been tried on a large cluster.
+
+Then the client's layers. [The split](decisions/splitting-tx-session-and-cache.md) lists what still gets a whole `Tx` or `Cache`. The protocol of 0.5.0 is still spoken, and the shipped code has grown.
 
 ## Leads
 
