@@ -42,6 +42,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 - [An independent test of the editing rules](measurements/independent-test-of-editing.md)
 - [An independent test of faults](measurements/independent-test-of-faults.md)
+- [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)

@@ -21,7 +21,8 @@ Correctness comes first:
 - The record of all promises under faults has not been repeated on 0.7.0, and its list still has 0.6.0's rules for redo, merge and put.
 - A lasting read error in an index or the log stops a node, and is not repaired from its peers. A failed write or folder listing halts it.
 - The known issues on offline reads, a full stack and busy carriers have not been touched.
-- Four known issues became stated limits with a refusal, and were not fixed: an import of very many roots, the undo of a very old addition, very many unmarked old sets, and writes past a slow disk's limit. [A large undo](decisions/an-undo-in-parts.md) is still refused if constraints tie over 64 MiB together.
+- **[An undo in parts](decisions/an-undo-in-parts.md) is built, and is not in the product.** An independent model tester found two wrong results in it. Its diff also turns two lesser known issues into stated limits.
+- Two known issues became stated limits with a refusal, and were not fixed: very many unmarked old sets, and writes past a slow disk's limit.
 - The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
 
 Then speed. [Where the round trips go](measurements/where-the-round-trips-go.md) ranks the waits, and [the benchmark's page](../docs/benchmarks.md) has a recipe that shows a backlog on four cores.

@@ -131,9 +131,7 @@ public final class Exporter {
         leftOut,
         roots.size(),
         snapshot.commitNumber(),
-        Stream.of(alternatives.omissions(), selected.omissions(), Omissions.ofRoots(roots))
-            .flatMap(List::stream)
-            .toList());
+        Stream.concat(alternatives.omissions().stream(), selected.omissions().stream()).toList());
   }
 
   /**

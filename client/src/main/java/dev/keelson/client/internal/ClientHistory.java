@@ -3,23 +3,36 @@ package dev.keelson.client.internal;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.table.UndoCommits;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
+import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.work.Bookkeeping;
+import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHistory implements History {
   /** Says what to keep of a value that a commit has left. */
-  interface Keeper {
+  private interface Keeper {
     byte @Nullable [] keep(long id, byte @Nullable [] value);
   }
 
@@ -133,16 +146,58 @@ final class ClientHistory implements History {
       throw new IllegalArgumentException(
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
-    return new UndoCall(client, reads(), commit).run();
+    PastReads reads = reads();
+    CommitRecord record = new CommitLogReader(reads).record(commit);
+    Function<Tx, Boolean> undo =
+        UndoPlan.of(
+            commit,
+            record.message(),
+            changesToUndo(reads, commit, changedBy(record)),
+            bookkeepingAt(reads, commit),
+            new Alternatives(client.transactions, reads.cache()),
+            later -> new CommitLogReader(reads).record(later).message(),
+            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
+    return client.runner.update(reads.cache(), undo).commitNumber();
   }
 
-  static long[] changedBy(CommitRecord record) {
+  /** Takes no pin, so that it needs no more than the rest of an undo does. */
+  private static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
+    long[] buckets =
+        IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
+    Map<String, Long> roots = new HashMap<>();
+    reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    return new Bookkeeping(
+        roots,
+        id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
+  }
+
+  /** A commit may have deleted more than a transaction can put back. */
+  private static List<Change> changesToUndo(PastReads reads, long commit, long[] ids) {
+    List<Change> changes = new ArrayList<>();
+    long[] bytes = {0};
+    Consumer<Change> keep =
+        change -> {
+          changes.add(change);
+          bytes[0] += ChangeList.lengthOf(change.before());
+          if (bytes[0] > Limits.TRANSACTION_BYTES) {
+            throw new LimitExceededException(
+                ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
+                        + " can write. Nothing was changed. The values can be read as of commit %d.")
+                    .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
+          }
+        };
+    forEachChange(reads, commit, ids, Undo::fingerprint, keep);
+    changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
+    return ChangeList.inOrder(changes);
+  }
+
+  private static long[] changedBy(CommitRecord record) {
     return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
         .toArray();
   }
 
   /** Keeps only the later values meanwhile, which one transaction's limit bounds. */
-  static void forEachChange(
+  private static void forEachChange(
       PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));

@@ -61,13 +61,11 @@ class KnownBugsTest {
       strings = {
         "ClosedSnapshotIsPinnedAgain",
         "DownloadOnACloggedLinkLosesLock",
-        "ImportOfManyRoots",
         "IndexOutgrowsItsShare",
         "OriginalReturnsWithItsName",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
         "SnapshotOnOneDisk",
-        "UndoOfLargeDeletion",
         "UploadOnACloggedLinkLosesLock"
       })
   @Execution(ExecutionMode.CONCURRENT)

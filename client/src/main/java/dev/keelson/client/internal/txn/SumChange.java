@@ -113,10 +113,7 @@ final class SumChange {
 
     TreeSet<Long> notes = new TreeSet<>(now);
     if (toNote.floor(horizon(now)) != null || toClear.floor(horizon(now)) != null) {
-      throw refusal(
-          commit,
-          "remembers only its last %d undos, and cannot tell whether this one was made already. Correct it with an addition"
-              .formatted(MOST_UNDONE));
+      throw refusal(commit, "has had too many undos to tell whether this one was made already");
     } else if (toNote.stream().anyMatch(notes::contains) || !notes.containsAll(toClear)) {
       throw refusal(commit, "has had this change undone already");
     }

@@ -13,7 +13,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -26,6 +27,8 @@ import java.util.function.LongPredicate;
  * </ul>
  */
 public final class UndoPlan {
+  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
+
   private UndoPlan() {}
 
   /**
@@ -34,7 +37,6 @@ public final class UndoPlan {
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
    * @param messages gives those of later commits
-   * @param isUnlinked as {@link Undo#skipLinksTo} takes it
    */
   public static Function<Tx, Boolean> of(
       long commit,
@@ -43,8 +45,7 @@ public final class UndoPlan {
       Bookkeeping books,
       Alternatives all,
       LongFunction<String> messages,
-      BooleanSupplier wasEverUndone,
-      LongPredicate isUnlinked) {
+      BooleanSupplier wasEverUndone) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -63,7 +64,6 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
-    undo.skipLinksTo(isUnlinked);
     undo.written()
         .forEach(
             id -> {
@@ -102,7 +102,8 @@ public final class UndoPlan {
     long commit = later;
     boolean isReversed = false;
     while (commit > earlier) {
-      long undone = UndoCommits.undoneBy(messages.apply(commit));
+      Matcher undo = UNDO.matcher(messages.apply(commit));
+      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
       commit = undone < commit ? undone : 0;
       isReversed = !isReversed;
     }
