@@ -23,8 +23,8 @@ Such a view now gives the member, and from then on refuses queries of that index
 | Note which fields a constructor changed, by path | Needs paths for every collection, and misses a sort that changes no key |
 | Encode the constructors' arguments and their results, and compare keys between those two | Chosen. Both lack the same fields and round alike, so only a constructor makes them differ |
 
-The first read of a member encodes it again. If that gives the stored bytes, as it mostly does, the cache keeps the plain value. Otherwise the member is read once more, by reflection, to get the arguments.
-Only if they differ in content does the cache keep an `AlteredMember`, whose `get` needs the definition. Looking that up each time made such a warm read take about 490 ns and not 60, on a busy machine, so a view remembers the last one.
+The first read of a member compares each record's accessors with its constructor's arguments, by identity, and notes the arguments where they differ. Encoding every member again, as at first, made that read up to seven times slower.
+Only if a field differs in content does the cache keep an `AlteredMember`, whose `get` needs the definition. Looking that up each time made such a warm read take about 490 ns and not 60, on a busy machine, so a view remembers the last one.
 Offline, without the definition, the member is given: no query of its table is answered there either.
 
 Python compares a member with its encoding once for each version. For one that its class alters, each `get` asks the bridge. Its `modify` mends keys alone, and needs `force=True` if other fields change too, as any write of such an object does.
