@@ -52,6 +52,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
@@ -443,6 +444,31 @@ class AlternativesTransferTest extends RestoreFixture {
                 }))
         .isTrue();
     keelson("check", other.at()).succeeds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The export cannot check a query of a table that its snapshot lacks",
+      withExceptions = AssertionError.class)
+  void anEditThatQueriesItsOwnNewTableGainsNoClashByAnImport() throws IOException {
+    KeyIndex<Pipe, Integer> byBore = KeyIndex.of(Pipe.class, "bore", Integer.class);
+    Cluster original = cluster(1);
+    List<EditingSession.Clash> before;
+    try (ObjectEditingSession trial =
+        Keelson.of(connect(original.options())).alternative("trial")) {
+      trial.write(
+          "list",
+          tx -> {
+            Table<Pipe> spares = tx.createTable(Pipe.class, byBore);
+            spares.create(tx, new Pipe(30));
+            spares.create(tx, new Pipe((int) spares.all(tx).count()));
+          });
+      before = trial.clashes();
+    }
+
+    Keelson imported = Keelson.of(connect(transferred(original).options()));
+
+    assertThat(imported.alternative("trial").clashes()).hasSameSizeAs(before);
   }
 
   @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that are each within their own limits, and together want more than a node has. */
 @Timeout(120)
@@ -178,11 +179,7 @@ class NodeBoundsTest {
   @ParameterizedTest(name = "TLS: {0}")
   @ValueSource(booleans = {false, true})
   void anOperatorGetsIntoANodeThatIsFullOfWorkstations(boolean tls) throws Exception {
-    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(tls));
-    startWithFiles(256);
-    for (int i = 0; i < 112; i++) {
-      connect();
-    }
+    startFull(tls);
     ClientOptions impatient = cluster.clientOptions().withTimeout(Duration.ofSeconds(1));
     assertThatThrownBy(() -> opened.add(Database.connect(impatient)))
         .isInstanceOf(UnavailableException.class);
@@ -194,6 +191,26 @@ class NodeBoundsTest {
     }
     for (String command : List.of("log", "claims", "roots")) {
       Run.keelson(command, "--timeout=10s", Clusters.at(cluster)).succeeds();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An import connects as a workstation",
+      withExceptions = AssertionError.class)
+  void anAdminsImportGetsIntoANodeThatIsFullOfWorkstations() throws Exception {
+    startFull(true);
+    Path file = scratch.resolve("export.jsonl");
+    Run.keelson("export", file, Clusters.at(cluster)).succeeds();
+
+    Run.keelson("import", file, "--timeout=3s", Clusters.at(cluster)).succeeds();
+  }
+
+  private void startFull(boolean tls) throws Exception {
+    cluster = LocalCluster.create(scratch.resolve("cluster"), small(1).withTls(tls));
+    startWithFiles(256);
+    for (int i = 0; i < 112; i++) {
+      connect();
     }
   }
 

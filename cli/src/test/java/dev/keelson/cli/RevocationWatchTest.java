@@ -10,7 +10,6 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.host.HostCounter;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes learn of the revocations in another database, and what their asking costs. */
 @Timeout(180)
@@ -152,8 +152,11 @@ class RevocationWatchTest extends RestoreFixture {
       restart(standby);
       assertTakesOnlyItsOwnCredentials(standby, bob);
       ClientOptions rehearsal = standby.options().withRehearsal(true);
-      assertThatThrownBy(() -> connect(rehearsal.withCredentials(ann).withTimeout(BRIEF)))
-          .isInstanceOf(KeelsonException.class);
+      if (version == FormatVersion.V0_5) {
+        assertTakesOnlyItsOwnCredentials(standby, ann);
+      } else { // It has heard of her, but cannot rely on the list being whole.
+        assertDenied(rehearsal.withCredentials(ann));
+      }
 
       admin.finishUpgrade();
       connect(rehearsal.withCredentials(bob)).write(tx -> tx.create(VALUE));
@@ -235,10 +238,7 @@ class RevocationWatchTest extends RestoreFixture {
   @Test
   void aRehearsalInDoubtTakesNoRecoveryCommandFromTheOriginalsAdmin() throws IOException {
     Cluster old = cluster(1);
-    Path file = backup(old);
-    old.stop();
-    Cluster standby = successor(old, addresses(1));
-    keelson("restore", file, standby.at()).succeeds();
+    Cluster standby = rehearsalInDoubt(old);
     String node = standby.addresses().getFirst();
     long database = standby.folder().database();
     ClientOptions options = standby.options().withRehearsal(true);
@@ -256,6 +256,36 @@ class RevocationWatchTest extends RestoreFixture {
     try (AdminClient own = AdminClient.connect(options)) {
       own.vouch(node);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "What a node withholds is taken for a fault",
+      withExceptions = AssertionError.class)
+  void aHealthyRehearsalInDoubtIsNotCalledDegradedOrUnavailable() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    String at = "--cluster=" + rehearsalInDoubt(old).addresses().getFirst();
+
+    assertThat(
+            Stream.of(old.folder().admin(), ann)
+                .map(who -> keelson("status", at, "--credentials", who).out()))
+        .noneMatch(report -> report.contains("Degraded") || report.contains("Unavailable"));
+  }
+
+  /** Nodes that have no leader refuse another machine in the same way. */
+  @Test
+  @ExpectedToFail(
+      value = "Only the last address's answer is kept",
+      withExceptions = AssertionError.class)
+  void sessionsSaysWhyANodeRefusedThoughAnotherIsDown() throws IOException {
+    Cluster old = cluster(1);
+    List<String> upAndDown =
+        List.of(rehearsalInDoubt(old).addresses().getFirst(), addresses(1).getFirst());
+
+    Run sessions = keelson("sessions", new Cluster(old.folder(), upAndDown, List.of()).at());
+
+    assertThat(sessions.err()).contains("takes only its own credentials");
   }
 
   @Test
@@ -296,11 +326,17 @@ class RevocationWatchTest extends RestoreFixture {
 
   /** Leaves the original stopped. */
   private Cluster rehearsalThatMissedTheRevocationOfAnn(Cluster old) throws IOException {
+    Cluster standby = rehearsalInDoubt(old);
+    old.folder().noteRevoked(List.of("ann"));
+    return standby;
+  }
+
+  /** Stops the original, so that the rehearsal never hears from it. */
+  private Cluster rehearsalInDoubt(Cluster old) throws IOException {
     Path file = backup(old);
     old.stop();
     Cluster standby = successor(old, addresses(1));
     keelson("restore", file, standby.at()).succeeds();
-    old.folder().noteRevoked(List.of("ann"));
     return standby;
   }
 

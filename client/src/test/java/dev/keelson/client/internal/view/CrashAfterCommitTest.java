@@ -120,7 +120,7 @@ class CrashAfterCommitTest extends LaptopTest {
 
     byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
     assertThat(file()).isEqualTo(before);
-    assertThat(afterCrash(file(), note, view -> value(view, X) == 0 && value(view, Y) != 7))
+    assertThat(afterCrash(file(), note, view -> value(view, X) == 0 && value(view, Y) == 0))
         .isTrue();
   }
 
