@@ -34,6 +34,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
 - [Leaked connections shut the operator out](bugs/leaked-connections-shut-the-operator-out.md)
 - [Moves misjudged the size of a copy](bugs/moves-misjudged-the-size-of-a-copy.md)
+- [A commit over very slow links, and four small faults](bugs/slow-links-and-misleading-refusals.md)
 - [Small faults of the set-up, the archives and the object page](bugs/small-faults-of-set-up-and-pages.md)
 - [Three small faults of the codec](bugs/small-faults-of-the-codec.md)
 - [`status` blamed a node for its own slow start](bugs/status-blamed-a-node-for-its-own-start.md)
@@ -44,6 +45,8 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [An independent test of faults](measurements/independent-test-of-faults.md)
 - [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
+- [Ten new torture seeds after the correctness fixes](measurements/ten-torture-seeds.md)
+- [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)
 

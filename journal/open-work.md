@@ -18,6 +18,7 @@ Correctness comes first:
 
 - **The two rows on lost work** in the known issues. For the `Ref` that a restore moves, try a clash that tells the user of the new id, as edits of plain bytes already get. For the history, weigh a span by the bytes that its commits replace, as it now is by those that they delete.
 - **A second independent test of editing.** [The first](measurements/independent-test-of-editing.md) found five silent losses, and nobody has tried to break their fixes. It did not try fail-overs, saves in doubt or expired history. Nor has anybody tried the fixes that followed [the test of recovery](measurements/independent-test-of-recovery-and-revocation.md).
+- **[One of ten new torture seeds failed](measurements/ten-torture-seeds.md),** with two calls that timed out. Its cause is not known.
 - The record of all promises under faults has not been repeated on 0.7.0, and its list still has 0.6.0's rules for redo, merge and put.
 - A lasting read error in an index or the log stops a node, and is not repaired from its peers. A failed write or folder listing halts it.
 - The known issues on offline reads, a full stack and busy carriers have not been touched.
@@ -26,6 +27,8 @@ Correctness comes first:
 - The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
 
 Then speed. [Where the round trips go](measurements/where-the-round-trips-go.md) ranks the waits, and [the benchmark's page](../docs/benchmarks.md) has a recipe that shows a backlog on four cores.
+
+First find what [the correctness fixes cost](measurements/the-fixes-against-0.6.0.md): 1 to 8% of the servers' CPU, and in a third of the runs a whole core of the benchmark's workstations. That core spoils any figure for them.
 
 1. The hop between busy nodes, which grows from 1.2 bare round trips to 6.3.
 2. Reservations in `swarm`, which are 90% of its slowest updates.
