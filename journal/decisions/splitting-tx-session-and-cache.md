@@ -51,4 +51,3 @@ So a transaction that can write allocates about 180 bytes more, once, for its pa
 
 - `Tx` is still large. It has the application's calls, the end of a transaction, and the hooks by which it changes `Attempt`. `Draft` still extends it, and `Placement`, `Additions` and `Reserver` are still handed all of it.
 - `OfflinePicture` and `ChangedIndexes` are still handed the whole `Cache`.
-- `Dialer` serves the session's links, but `HistoryProbe` still dials by itself.

@@ -12,10 +12,10 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.FormatVersion;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
@@ -42,15 +42,11 @@ public final class AdminClient implements Admin {
   private static final int BATCH_BYTES = 8 << 20;
   private static final long CACHE_BYTES = 64 << 20;
 
-  private final Platform platform;
-  private final Hello.Client hello;
   private final Client client;
   private final List<String> addresses;
 
   private AdminClient(ClientOptions options, Platform platform) {
-    this.platform = platform;
     this.addresses = options.addresses();
-    this.hello = new Hello.Client(options.name());
     this.client = new Client(options.withCacheFile(null).withCacheBytes(CACHE_BYTES), platform);
     client.session.openAsOperator();
   }
@@ -123,8 +119,7 @@ public final class AdminClient implements Admin {
   }
 
   private NodeCall askForSessions(String address) {
-    return new NodeCall(
-        platform, hello, address, new Request.Admin.Sessions(), client.timeoutNanos, () -> {});
+    return client.session.dialer.call(address, new Request.Admin.Sessions(), client.timeoutNanos);
   }
 
   @Override
@@ -269,7 +264,7 @@ public final class AdminClient implements Admin {
 
   /** What a site node says of itself. */
   public Reply.SiteReport reportOf(SiteAddress site) {
-    try (var call = new NodeCall(platform, hello, site, client.timeoutNanos)) {
+    try (var call = client.session.dialer.describe(site, client.timeoutNanos)) {
       return Caller.expect(call.reply(), Reply.SiteReport.class);
     }
   }
@@ -461,7 +456,7 @@ public final class AdminClient implements Admin {
   }
 
   private Reply ask(String address, Request.Admin.Local request, Runnable onNode) {
-    try (var call = new NodeCall(platform, hello, address, request, client.timeoutNanos, onNode)) {
+    try (var call = client.session.dialer.call(address, request, client.timeoutNanos, onNode)) {
       return call.reply();
     }
   }

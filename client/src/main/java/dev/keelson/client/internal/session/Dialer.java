@@ -9,10 +9,10 @@ import dev.keelson.protocol.SiteAddress;
 import java.util.function.LongSupplier;
 
 /**
- * Opens links in the client's name, for the session and for those that run beside it. It has no
- * state that changes.
+ * Opens every link of a client: the session's, those that run beside it, and those for a single
+ * call. It has no state that changes.
  */
-final class Dialer {
+public final class Dialer {
   final Platform platform;
   final Hello.Client hello;
   private final Counters counters;
@@ -23,6 +23,31 @@ final class Dialer {
     this.hello = hello;
     this.counters = counters;
     this.callIds = callIds;
+  }
+
+  /**
+   * Sends one call to one node. {@code onNode} runs, on any thread, if a node is found to run there.
+   * Whatever accepts the connection and then stays silent counts as one, since a paused node does
+   * just that.
+   */
+  public NodeCall call(String address, Request request, long timeoutNanos, Runnable onNode) {
+    return new NodeCall(
+        platform, address, listener -> connect(address, listener), request, timeoutNanos, onNode);
+  }
+
+  public NodeCall call(String address, Request request, long timeoutNanos) {
+    return call(address, request, timeoutNanos, () -> {});
+  }
+
+  /** Asks a site node for its report. */
+  public NodeCall describe(SiteAddress site, long timeoutNanos) {
+    return new NodeCall(
+        platform,
+        site.address(),
+        listener -> connectToSite(site, listener),
+        new Request.Admin.DescribeSite(),
+        timeoutNanos,
+        () -> {});
   }
 
   Link connect(String address, Platform.Listener listener) {

@@ -9,7 +9,6 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -59,6 +58,7 @@ public final class Session {
   }
 
   public final Platform platform;
+  public final Dialer dialer;
   public final Leases leases = new Leases();
   public final Counters counters = new Counters();
   public final RoundTrips roundTrips = new RoundTrips();
@@ -67,7 +67,6 @@ public final class Session {
   private final ConnectionGuard guard = new ConnectionGuard(lock);
   private final Liveness liveness = new Liveness();
   private final List<Participant> participants = new ArrayList<>();
-  private final Hello.Client hello;
   private final KnownGateways gateways;
   private final Ticker ticker;
   private final CallQueue calls;
@@ -81,11 +80,10 @@ public final class Session {
   public Session(Platform platform, ClientOptions options, Cache cache) {
     this.platform = platform;
     UsageMeter usage = new UsageMeter(counters, platform.nanoTime());
-    hello = new Hello.Client(options.name());
     gateways = new KnownGateways(platform, options.addresses());
     ticker = new Ticker(platform, lock, guard, new Ticks());
     calls = new CallQueue(platform, guard, leases, counters, ticker::wake);
-    Dialer dialer = new Dialer(platform, hello, counters, calls::takeCallId);
+    dialer = new Dialer(platform, new Hello.Client(options.name()), counters, calls::takeCallId);
     handshake = new Handshake(options, dialer, guard, calls, this::cache);
     failover =
         new Failover(
@@ -177,11 +175,13 @@ public final class Session {
   /** Asks the gateway whether its database descends from this commit (I10). */
   public boolean historyContains(long identity, long epoch, long number, Deadline deadline) {
     Request open = handshake.opening(identity, epoch, number);
-    Call call = new Call(callInOrder(calls::takeCallId), open);
-    if (guard.current() instanceof Connection current
-        && HistoryProbe.ask(platform, current.address, hello, call, deadline.endNanos())
-            instanceof Reply.Welcome welcome) {
-      return welcome.trusted();
+    if (guard.current() instanceof Connection current) {
+      long timeoutNanos = deadline.endNanos() - platform.nanoTime();
+      try (NodeCall call = dialer.call(current.address, open, timeoutNanos)) {
+        if (call.reply() instanceof Reply.Welcome welcome) {
+          return welcome.trusted();
+        }
+      }
     }
     throw new UnavailableException(
         "No node has said whether its database is the one of these edits");

@@ -1,18 +1,16 @@
-package dev.keelson.client.internal;
+package dev.keelson.client.internal.session;
 
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.SiteAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** One call to one node, on a connection of its own and with no session. */
-final class NodeCall implements AutoCloseable {
-  final String address;
+/** One call to one node, on a connection of its own beside the session. */
+public final class NodeCall implements AutoCloseable {
+  public final String address;
 
   private final CompletableFuture<Reply> result = new CompletableFuture<>();
   private final Platform.Signal done;
@@ -21,42 +19,11 @@ final class NodeCall implements AutoCloseable {
   private final Runnable onNode;
   private volatile boolean accepted;
 
-  /**
-   * Sends the call. {@code onNode} runs, on any thread, if a node is found to run there. Whatever
-   * accepts the connection and then stays silent counts as one, since a paused node does just that.
-   */
   NodeCall(
-      Platform platform,
-      Hello.Client hello,
-      String address,
-      Request.Admin.Local request,
-      long timeoutNanos,
-      Runnable onNode) {
-    this(
-        platform,
-        address,
-        listener -> platform.connect(address, hello, listener),
-        request,
-        timeoutNanos,
-        onNode);
-  }
-
-  /** Asks a site node for its report. */
-  NodeCall(Platform platform, Hello.Client hello, SiteAddress site, long timeoutNanos) {
-    this(
-        platform,
-        site.address(),
-        listener -> platform.connectToSite(site, hello, listener),
-        new Request.Admin.DescribeSite(),
-        timeoutNanos,
-        () -> {});
-  }
-
-  private NodeCall(
       Platform platform,
       String address,
       Function<Platform.Listener, Platform.Link> dial,
-      Request.Admin.Local request,
+      Request request,
       long timeoutNanos,
       Runnable onNode) {
     this.address = address;
@@ -69,7 +36,7 @@ final class NodeCall implements AutoCloseable {
   }
 
   /** Waits for the reply. A node that does not give one counts as refusing. */
-  Reply reply() {
+  public Reply reply() {
     if (!result.isDone()) {
       done.await(endNanos);
       Reply silence =
