@@ -376,7 +376,7 @@ class ClocksTest {
 
   private static void assertDatesRightly(Scene scene, User writer, long slackMillis) {
     Instant began = now(scene);
-    long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
+    long number = writer.callForItsTimeout(db -> db.write(tx -> tx.create(new byte[1])));
     Instant ended = now(scene);
     assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
         .isBetween(began.minusMillis(slackMillis), ended.plusMillis(slackMillis));
@@ -633,6 +633,7 @@ class ClocksTest {
     leader.setClockError(190);
     scene.followers().forEach(machine -> machine.setClockError(-190));
     User writer = scene.connect(leader);
+    letLead(leader);
     for (int i = 0; i < 10; i++) {
       scene.world.run(SECONDS + i * 10_000L);
       leader.program().freeze();

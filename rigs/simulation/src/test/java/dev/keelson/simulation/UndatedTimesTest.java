@@ -86,7 +86,8 @@ class UndatedTimesTest {
       for (Machine machine : scene.cluster.machines()) {
         machine.setClockError(error);
       }
-      scene.world.run(round == 0 ? 2 * SECONDS : 0);
+      // A clock that runs slow never shows a time twice, so it first makes up its step back.
+      scene.world.run(round == 0 ? 2 * SECONDS : Math.max(0, -5 * driftPercent) * MILLIS);
       Instant began = now(scene).plusMillis(error);
       Commit commit = commit(user, user.increment(counter));
       assertThat(commit.time()).isBetween(began, now(scene).plusMillis(error));
