@@ -381,7 +381,7 @@ final class Sequencer {
       case Request.KeepBaseline keep -> history.baselines.keep(name, keep);
       case Admin.RestoreBaseline baseline -> history.baselines.restore(baseline);
       case Request.DropBaseline drop -> history.baselines.drop(forward.principal(), drop);
-      case Request.Allocate allocate -> placer.allocate(allocate);
+      case Request.Allocate allocate -> placer.pages().allocate(allocate);
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
       case Request.Lock lock -> lock(name, lock);
       case Request.Unlock unlock -> unlock(name, unlock);
@@ -391,12 +391,13 @@ final class Sequencer {
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
               : Reply.DONE;
-      case Admin.Allocate(int pages) -> placer.allocate(new Request.Allocate(0, pages));
-      case Admin.AddNode add -> placer.addNode(add);
-      case Admin.SetMaintenance(int node, long millis) -> placer.setMaintenance(node, millis);
-      case Admin.MoveNodes move -> placer.moveNodes(move.nodes());
-      case Admin.DrainNode drain -> placer.drainNode(drain.node());
-      case Admin.Provision provision -> placer.provision(provision);
+      case Admin.Allocate(int pages) -> placer.pages().allocate(new Request.Allocate(0, pages));
+      case Admin.AddNode add -> placer.membership().addNode(add);
+      case Admin.SetMaintenance(int node, long millis) ->
+          placer.membership().setMaintenance(node, millis);
+      case Admin.MoveNodes move -> placer.membership().moveNodes(move.nodes());
+      case Admin.DrainNode drain -> placer.membership().drainNode(drain.node());
+      case Admin.Provision provision -> placer.pages().provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin);
       case Admin.Promote promote -> promote(promote);
       case Admin.AmendSource amend -> amendSource(amend);
@@ -408,7 +409,7 @@ final class Sequencer {
       case Admin.OpenEmpty _ -> openEmpty();
       case Admin.FinishUpgrade _ -> upgrades.finish();
       case Admin.SetOldestClient oldest -> upgrades.setOldestClient(oldest.release());
-      case Admin.Revoke revoke -> placer.revoke(revoke.name());
+      case Admin.Revoke revoke -> placer.membership().revoke(revoke.name());
       case Admin.AddSite add -> SiteRules.add(speculative, add.site());
     };
   }

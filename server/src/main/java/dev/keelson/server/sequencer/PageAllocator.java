@@ -1,0 +1,129 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Request.Admin;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.Topology.Placement;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.stream.IntStream;
+
+/** Hands out pages, and opens shards as the others fill. */
+final class PageAllocator {
+  private static final int MAX_OPENED_AT_ONCE = 64;
+
+  private final SequencerContext context;
+  private final SpeculativeState speculative;
+  private final TopologyEditor editor;
+  private final NodeReports nodes;
+  private final Ledger ledger;
+  private final PageNumbers pageNumbers;
+
+  /** By shard, its size once the pages that bulk loads took in this term are filled. */
+  private final Int2LongMap expectedBytes = new Int2LongOpenHashMap();
+
+  /** The shard that was last tried for new pages. They take turns. */
+  private int nextShard;
+
+  PageAllocator(
+      SequencerContext context,
+      SpeculativeState speculative,
+      TopologyEditor editor,
+      NodeReports nodes) {
+    this.context = context;
+    this.speculative = speculative;
+    this.editor = editor;
+    this.nodes = nodes;
+    this.ledger = speculative.ledger();
+    this.pageNumbers = new PageNumbers(context::randomId);
+  }
+
+  Reply allocate(Request.Allocate request) {
+    int shard = Ids.shard(request.near());
+    if (request.near() == 0 || !ledger.topology().hasShard(shard) || !takesNewPages(shard)) {
+      shard = nextShardWithRoom();
+    }
+    if (!hasPagesLeft(shard)) {
+      return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
+    }
+    long first = pageNumbers.allocate(shard, ledger.shard(shard).nextPage());
+    speculative.log(new Command.Allocate(shard, first + request.pages()));
+    if (request.bytes() > 0) {
+      expectedBytes.put(shard, sizeOf(shard) + Math.min(request.bytes(), Limits.TRANSACTION_BYTES));
+      if (!isBelowCap(shard)) {
+        openShardIfNeeded();
+      }
+    }
+    return new Reply.Allocated(Ids.pageOf(shard, first), request.pages());
+  }
+
+  Reply provision(Admin.Provision request) {
+    Topology topology = ledger.topology();
+    if (request.shard() >= editor.shardCount() + MAX_OPENED_AT_ONCE) {
+      return new Refused(
+          Reason.LIMIT, "At most " + MAX_OPENED_AT_ONCE + " shards can be opened at once");
+    }
+    while (!topology.hasShard(request.shard())) {
+      Placement placement = new ReplicaLayout(topology, nodes::isUsable).newShard();
+      if (placement == null) {
+        return new Refused(Reason.UNAVAILABLE, "Too few nodes are up to open a shard");
+      }
+      topology = topology.with(topology.shards().size(), placement);
+    }
+    editor.rearrange(topology);
+    speculative.log(
+        new Command.Allocate(
+            request.shard(),
+            pageNumbers.provision(ledger.shard(request.shard()).nextPage(), request.nextPage())));
+    return Reply.DONE;
+  }
+
+  void openShardIfNeeded() {
+    long withRoom = IntStream.range(0, editor.shardCount()).filter(this::isBelowCap).count();
+    // Shards fill at different rates. Open more before the last few take all new objects.
+    if (withRoom < editor.shardCount()
+        && withRoom < ledger.topology().nodes().size()
+        && editor.shardCount() < Ids.MAX_SHARDS) {
+      if (new ReplicaLayout(ledger.topology(), nodes::isUsable).newShard()
+          instanceof Placement placement) {
+        editor.place(editor.shardCount(), placement);
+      }
+    }
+  }
+
+  private int nextShardWithRoom() {
+    for (int tries = 0; tries <= editor.shardCount(); tries++) {
+      nextShard = (nextShard + 1) % editor.shardCount();
+      if (takesNewPages(nextShard)) {
+        break;
+      }
+    }
+    return nextShard;
+  }
+
+  private boolean takesNewPages(int shard) {
+    Placement placement = editor.placement(shard);
+    return isBelowCap(shard)
+        && !ledger.shard(shard).noGrowth()
+        && placement.replicas().stream().filter(nodes::isUsable).count() >= placement.majority();
+  }
+
+  private boolean isBelowCap(int shard) {
+    return sizeOf(shard) < context.tuning().shardBytes() && hasPagesLeft(shard);
+  }
+
+  private long sizeOf(int shard) {
+    return Math.max(ledger.shard(shard).bytes(), expectedBytes.get(shard));
+  }
+
+  private boolean hasPagesLeft(int shard) {
+    return PageNumbers.hasPagesLeft(ledger.shard(shard).nextPage());
+  }
+}
