@@ -55,7 +55,9 @@ final class Scene {
 
     /** Like {@link #call}, for one that may outlast the simulation's usual patience. */
     <T> T callForItsTimeout(Function<Database, T> task) {
-      return workstation.submit(() -> task.apply(database), timeoutMicros + Cluster.PATIENCE_MICROS).get();
+      return workstation
+          .submit(() -> task.apply(database), timeoutMicros + Cluster.PATIENCE_MICROS)
+          .get();
     }
 
     /** Starts a task on a thread of its own. The result waits for it. */

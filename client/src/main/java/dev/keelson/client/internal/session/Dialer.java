@@ -26,9 +26,9 @@ public final class Dialer {
   }
 
   /**
-   * Sends one call to one node. {@code onNode} runs, on any thread, if a node is found to run there.
-   * Whatever accepts the connection and then stays silent counts as one, since a paused node does
-   * just that.
+   * Sends one call to one node. {@code onNode} runs, on any thread, if a node is found to run
+   * there. Whatever accepts the connection and then stays silent counts as one, since a paused node
+   * does just that.
    */
   public NodeCall call(String address, Request request, long timeoutNanos, Runnable onNode) {
     return new NodeCall(
