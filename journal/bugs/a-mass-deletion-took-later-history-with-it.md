@@ -18,17 +18,20 @@ Five runs of seed 61002 with only `small-disks`, on three to five nodes of 0.6.0
 
 **Why it hid.** The simulation's disks charge nothing for store snapshots. In the torture run the cargo on one node is close to the share, and exceeds it only with some placements.
 
-**Fix.** `DeletionWeigher` looks up in the store's indexes what a span's deletions take, on a history thread. That counts when spans are joined, and a checkpoint is due at an eighth of the share. A store that is smaller than a quarter of the share is not looked at.
+**Fix.** `ShrinkageWeigher` looks up in the store's indexes, on a history thread, by how much a span's first write of each object shrank it. A deletion shrinks it to nothing. The span's files hold the new values, so files and shrinkage together are at least what it replaced. That counts when spans are joined, and a checkpoint is due at an eighth of the share. A store that is smaller than a quarter of the share is not looked at.
+The first fix weighed only deletions, to save a look-up for each written page. That left the same loss for large values that are overwritten with small ones. Now a larger store pays that look-up, in order of id and off the node's thread.
 A report counts no store snapshots while a span that the horizon has passed is still there. The checker is unchanged.
 
 | option | why not |
 |---|---|
 | A margin in the checker | It would have excused 42 hours |
 | Weigh spans by the store's tally of replaced bytes | A large object that is edited in each span would keep all of them apart, though joining them frees its copies. It also comes too late to cut a span |
+| Weigh all replaced bytes, not the shrinkage | Counts a value twice, in one span's file and as the next one's replaced bytes, so an ordinary load would have twice the spans |
+| Look up a sample of the pages | Misses a few huge values among many small writes |
 | Keep a heavy span past the share | Breaks `history_disk_percent` |
 | Rewrite the span's newer commits as a patch | Exact, but copies up to a share of data, and needs the size of each commit |
 
-**What remains.** A span ends at the next checkpoint, so a deletion that alone exceeds the share takes along the commits of the next tenths of a second, or of the checkpoint under way.
-Large values that are overwritten with small ones are not weighed, since that would take a look-up for every page that is written. `MassDeletionTest` has that case as an expected failure. The weights are stored from cluster version 0.7.0 on.
+**What remains.** A span ends at the next checkpoint, so a commit that alone exceeds the share takes along the commits of the next tenths of a second, or of the checkpoint under way.
+An index does not tell the sizes of a block's small objects, so they are taken to be equal. A weight that is found after its span's checkpoint is stored by the next one, and a restart in between forgets it. The weights are stored from cluster version 0.7.0 on.
 
-**Tests.** `MassDeletionTest`, on a real store. All five cases of deletion failed before.
+**Tests.** `MassDeletionTest`, on a real store. All five cases of deletion failed before the first fix, and the overwriting in one commit before the second.

@@ -69,8 +69,9 @@ public final class Generation {
     return heads.size();
   }
 
-  void add(long id, long number, boolean deleted, byte[] value) {
-    add(id, number, deleted, value, value.length);
+  /** Returns whether it is the object's first version here. */
+  boolean add(long id, long number, boolean deleted, byte[] value) {
+    return add(id, number, deleted, value, value.length);
   }
 
   /** Makes it quicker to add versions of these objects next. */
@@ -83,7 +84,7 @@ public final class Generation {
   }
 
   /** Adds a version whose value is the start of an array. */
-  void add(long id, long number, boolean deleted, byte[] value, int length) {
+  boolean add(long id, long number, boolean deleted, byte[] value, int length) {
     int size = VALUE + length;
     byte[] chunk = chunks[chunks.length - 1];
     if (size > chunk.length - used) {
@@ -103,9 +104,10 @@ public final class Generation {
     LONG.set(chunk, used + PREVIOUS, previous);
     INT.set(chunk, used + LENGTH, deleted ? ObjectVisitor.DELETED : length);
     System.arraycopy(value, 0, chunk, used + VALUE, length);
-    heads.put(id, (long) (chunks.length - 1) << 32 | used);
+    boolean isFirst = heads.put(id, (long) (chunks.length - 1) << 32 | used);
     used += size;
     bytes += size;
+    return isFirst;
   }
 
   /** Whether a value this long can be added without making a large array on this thread. */

@@ -243,9 +243,8 @@ public final class History {
   }
 
   public void add(long id, long number, boolean deleted, byte[] value) {
-    generation.add(id, number, deleted, value);
-    if (deleted) {
-      current.noteDeleted(Ids.page(id), Ids.bit(id));
+    if (generation.add(id, number, deleted, value) && CommitLog.shardOf(id) != CommitLog.SHARD) {
+      current.unweighed.add(id, value.length);
     }
   }
 

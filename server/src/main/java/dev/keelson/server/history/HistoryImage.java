@@ -57,7 +57,7 @@ public record HistoryImage(
       List<Coverage> coverage,
       List<HistoryFile.Image> files,
       @Since(FormatVersion.V0_5) FileSet.Listing listing,
-      @Since(value = FormatVersion.V0_7, droppable = true) long deletedBytes) {
+      @Since(value = FormatVersion.V0_7, droppable = true) long shrunkBytes) {
     SpanImage with(List<HistoryFile.Image> written) {
       return new SpanImage(
           first,
@@ -67,7 +67,7 @@ public record HistoryImage(
           coverage,
           written,
           FileSet.Listing.NONE,
-          deletedBytes);
+          shrunkBytes);
     }
   }
 

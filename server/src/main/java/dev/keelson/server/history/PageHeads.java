@@ -52,15 +52,16 @@ final class PageHeads {
     return table[CELL_LONGS * ((int) HashCommon.mix(page) & (table.length / CELL_LONGS - 1))];
   }
 
-  /** All that was written before this call is visible to whoever gets the place. */
-  void put(long id, long place) {
+  /** All that was written before this call is visible to whoever gets the place. Returns whether the object is new here. */
+  boolean put(long id, long place) {
     long page = Ids.page(id);
     long[] table = cells;
     int at = find(table, page);
     if (at >= 0) {
-      CELL.setRelease(table, at + 2, table[at + 2] | Ids.bit(id));
+      long slots = table[at + 2];
+      CELL.setRelease(table, at + 2, slots | Ids.bit(id));
       CELL.setRelease(table, at + 1, place);
-      return;
+      return (slots & Ids.bit(id)) == 0;
     }
     if (++size > table.length / CELL_LONGS * 3L / 4) {
       table = doubled(table);
@@ -70,6 +71,7 @@ final class PageHeads {
     table[~at + 1] = place;
     table[~at + 2] = Ids.bit(id);
     CELL.setRelease(table, ~at, ~page);
+    return true;
   }
 
   /** The page's cell, or the complement of the free one where it belongs. */

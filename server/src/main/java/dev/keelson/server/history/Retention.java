@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and says how far the horizon should rise for this node's time and share of the disk.
  *
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
- * quarter of what may be kept, and the oldest is dropped whole. What a span deleted counts, since
+ * quarter of what may be kept, and the oldest is dropped whole. What a span deleted or shrank counts, since
  * its store snapshot holds that. A pinned span is not joined: it costs one store snapshot and
  * usually one file, until an {@link Archive} replaces it.
  *
@@ -74,7 +74,7 @@ final class Retention {
   private final History history;
   private final List<Span> spans;
 
-  private final DeletionWeigher weigher;
+  private final ShrinkageWeigher weigher;
   private final long startMicros;
   private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
@@ -95,7 +95,7 @@ final class Retention {
     this.context = context;
     this.history = history;
     spans = history.spans;
-    weigher = new DeletionWeigher(context, history);
+    weigher = new ShrinkageWeigher(context, history);
     startMicros = context.now();
     pinned = new PinnedParts(history, new long[0]);
   }

@@ -10,8 +10,6 @@ import dev.keelson.server.history.files.RefCount;
 import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.StoredObjects;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,11 +40,11 @@ final class Span {
 
   final FileSet files = new FileSet(List.of());
 
-  /** What the objects that it deleted take in its store snapshot. See {@link DeletionWeigher}. */
-  long deletedBytes;
+  /** By how much it shrank the objects of its store snapshot. See {@link ShrinkageWeigher}. */
+  long shrunkBytes;
 
-  /** By page, the deleted slots that have yet to be counted there. */
-  Long2LongMap unweighed = new Long2LongOpenHashMap();
+  /** The writes that have yet to be counted there. */
+  FirstWrites unweighed = new FirstWrites();
 
   boolean isBeingWeighed;
 
@@ -94,7 +92,7 @@ final class Span {
       span.through.put(coverage.shard(), coverage.through());
     }
     files.forEach(span.files::add);
-    span.deletedBytes = image.deletedBytes();
+    span.shrunkBytes = image.shrunkBytes();
     span.saved = true;
     return span;
   }
@@ -125,7 +123,7 @@ final class Span {
         coverage,
         files.images(),
         files.listing(),
-        deletedBytes);
+        shrunkBytes);
   }
 
   /** Frees its generation. From now on it covers only what is on disk. */
@@ -200,20 +198,16 @@ final class Span {
 
   /** About what dropping it frees, and so how much history goes at once. */
   long weightBytes() {
-    return fileBytes() + deletedBytes;
+    return fileBytes() + shrunkBytes;
   }
 
   boolean isWeighed() {
     return unweighed.isEmpty() && !isBeingWeighed;
   }
 
-  void noteDeleted(long page, long slots) {
-    unweighed.put(page, unweighed.get(page) | slots);
-  }
-
-  Long2LongMap takeUnweighed() {
-    Long2LongMap taken = unweighed;
-    unweighed = new Long2LongOpenHashMap();
+  FirstWrites takeUnweighed() {
+    FirstWrites taken = unweighed;
+    unweighed = new FirstWrites();
     return taken;
   }
 
@@ -271,7 +265,7 @@ final class Span {
       }
     }
     files.absorb(next.files);
-    deletedBytes += next.deletedBytes;
+    shrunkBytes += next.shrunkBytes;
     last = next.last;
     onReserve &= next.onReserve;
     closedMillis = next.closedMillis;

@@ -19,9 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** More is deleted from a real store than the history's share, and small commits follow. */
+/** More is deleted or overwritten in a real store than the history's share, and small commits follow. */
 class MassDeletionTest {
   private static final Codec<HistoryImage> IMAGE = Codec.of(HistoryImage.class);
   private static final long SHARE_BYTES = 16 << 20;
@@ -88,9 +87,7 @@ class MassDeletionTest {
     assertThat(horizon).isEqualTo(deletion);
   }
 
-  /** Only deletions are weighed, so the part looks small and stays open. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void overwritingMoreThanTheShareWithSmallValuesTakesNoLaterCommitWithIt() throws Exception {
     load(256 << 10);
     long overwriting = ++number;
@@ -101,6 +98,33 @@ class MassDeletionTest {
     commitSmallChanges();
     settle();
     assertThat(horizon).isEqualTo(overwriting);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 4 << 10})
+  void onlyTheOldestOverwritesLeaveTheHistory(int objectBytes) throws Exception {
+    load(objectBytes);
+    for (int commit = 0; commit < COMMITS; commit++) {
+      number++;
+      for (int object = commit; object < objects; object += COMMITS) {
+        history.add(idOf(object), number, false, new byte[10]);
+      }
+      tick();
+    }
+    long lastOverwrite = number;
+    commitSmallChanges();
+    settle();
+    assertKeepsHalfItsShare(lastOverwrite);
+  }
+
+  @Test
+  void anObjectThatIsOverwrittenManyTimesWeighsOnce() throws Exception {
+    load(256 << 10);
+    for (int commit = 0; commit < COMMITS; commit++) {
+      history.add(idOf(0), ++number, false, new byte[1]);
+      tick();
+    }
+    assertThat(history.spans.getLast().shrunkBytes).isBetween(255L << 10, 257L << 10);
   }
 
   @Test
