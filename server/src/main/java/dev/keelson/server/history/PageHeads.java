@@ -52,7 +52,10 @@ final class PageHeads {
     return table[CELL_LONGS * ((int) HashCommon.mix(page) & (table.length / CELL_LONGS - 1))];
   }
 
-  /** All that was written before this call is visible to whoever gets the place. Returns whether the object is new here. */
+  /**
+   * All that was written before this call is visible to whoever gets the place. Returns whether the
+   * object is new here.
+   */
   boolean put(long id, long place) {
     long page = Ids.page(id);
     long[] table = cells;

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * and says how far the horizon should rise for this node's time and share of the disk.
  *
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
- * quarter of what may be kept, and the oldest is dropped whole. What a span deleted or shrank counts, since
- * its store snapshot holds that. A pinned span is not joined: it costs one store snapshot and
- * usually one file, until an {@link Archive} replaces it.
+ * quarter of what may be kept, and the oldest is dropped whole. What a span deleted or shrank
+ * counts, since its store snapshot holds that. A pinned span is not joined: it costs one store
+ * snapshot and usually one file, until an {@link Archive} replaces it.
  *
  * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. It gives
  * notice first, so that the horizon rises before the last replica drops a commit. What another

@@ -21,7 +21,9 @@ final class ShrinkageWeigher {
     this.history = history;
   }
 
-  /** Asks for a checkpoint once the open span has shrunk the store by half of what a part may hold. */
+  /**
+   * Asks for a checkpoint once the open span has shrunk the store by half of what a part may hold.
+   */
   void tick(long partBytes) {
     for (Span span : history.spans) {
       if (!span.unweighed.isEmpty() && span.hasStoreSnapshot() && !span.isBeingWeighed) {

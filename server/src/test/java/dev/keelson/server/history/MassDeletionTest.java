@@ -20,7 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** More is deleted or overwritten in a real store than the history's share, and small commits follow. */
+/**
+ * More is deleted or overwritten in a real store than the history's share, and small commits
+ * follow.
+ */
 class MassDeletionTest {
   private static final Codec<HistoryImage> IMAGE = Codec.of(HistoryImage.class);
   private static final long SHARE_BYTES = 16 << 20;
