@@ -25,4 +25,6 @@ An independent model tester showed a sibling with taken ids. A merge of plain by
 
 **Left.** A new object on a shard that was opened after the backup gets another id, as `Database.edit` says. Only an admin can open that shard.
 
-**Tests.** `MemorySessionRestoreTest`, with one that is expected to fail.
+The user is now [told of the new id](bugs/a-held-ref-outlived-its-id.md).
+
+**Tests.** `MemorySessionRestoreTest`.

@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -332,6 +331,10 @@ class MemorySessionRestoreTest extends RestoreFixture {
     assertThat(bore(main)).isOne();
     session = isInFile ? db.edit(file) : session;
 
+    assertThat(unverified())
+        .map(clash -> clash.edit().label())
+        .containsExactly("drop", "keep", "read");
+    unverified().forEach(session.raw()::keepMine);
     List<Clash> clashes = session.clashes();
     assertThat(clashes).map(clash -> clash.edit().label()).containsExactly("drop", "keep", "read");
     session.resolve(clashes.get(0), Pipe.class, (_, _, theirs) -> theirs);
@@ -395,7 +398,8 @@ class MemorySessionRestoreTest extends RestoreFixture {
     setBore(main, 10);
     setBore(spare, 20);
 
-    assertThat(session.clashes()).hasSize(2);
+    assertThat(session.clashes()).hasSize(3);
+    assertThat(unverified()).map(clash -> clash.edit().label()).containsExactly("route");
     Ref<Pipe> moved = Ref.of(Pipe.class, session.edits().getLast().written()[0]);
     assertThat(session.redo()).hasToString("[widen, route]");
     assertThatThrownBy(() -> session.read(view -> view.get(held)))
@@ -409,9 +413,6 @@ class MemorySessionRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A comparison with the old Ref just fails, and the library cannot see it",
-      withExceptions = AssertionError.class)
   void takingAHeldRefOffAListAfterItsIdHasMovedWorksOrIsRefused() {
     record Route(List<Ref<Pipe>> pipes) {}
     Ref<Route> route = db.update(tx -> tx.create(new Route(List.of())));
@@ -444,6 +445,27 @@ class MemorySessionRestoreTest extends RestoreFixture {
 
     assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("no body");
     assertThat(session.edits()).hasSize(2);
+  }
+
+  @Test
+  void theUserIsToldOfAMovedIdBeforeAnythingIsSavedOrRedone() {
+    Path backup = backup(original);
+    copyOnANewShard();
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+
+    assertThatThrownBy(session::save).hasMessageContaining("look up its objects again");
+    assertThatThrownBy(session::redo).isInstanceOf(ConflictException.class);
+    Ref<Pipe> moved = Ref.of(Pipe.class, session.edits().getFirst().written()[0]);
+    unverified().forEach(session.raw()::keepMine);
+    session.save();
+    assertThat(bore(moved)).isEqualTo(2);
+  }
+
+  private List<Clash> unverified() {
+    return session.clashes().stream()
+        .filter(clash -> clash.type().equals(Clash.UNVERIFIED))
+        .toList();
   }
 
   private Ref<Pipe> copyOnANewShard() {

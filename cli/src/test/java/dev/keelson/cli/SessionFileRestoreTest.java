@@ -197,7 +197,10 @@ class SessionFileRestoreTest extends RestoreFixture {
     Path twin = copy("twin");
 
     Keelson restored = restore(backup(original));
-    restored.edit(file).save();
+    ObjectEditingSession reopened = restored.edit(file);
+    assertThat(reopened.clashes()).isNotEmpty().allMatch(c -> c.type().equals(Clash.UNVERIFIED));
+    reopened.clashes().forEach(reopened.raw()::keepMine);
+    reopened.save();
     assertThat(
             restored.<Pipe>read(
                     view ->

@@ -139,7 +139,7 @@ public interface Database extends AutoCloseable {
    *       release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
    *   <li>New objects keep their ids then, unless the database has no room for those, as when their
    *       shard came after the backup. They get others, as do the lost objects of such a shard that
-   *       the edits read, and references in typed values follow. For plain bytes, see {@link
+   *       the edits read, and references in typed values follow. Such edits clash as {@link
    *       EditingSession.Clash#UNVERIFIED}.
    *   <li>If the database is a rehearsal or an unrelated one, the edits can only be listed and
    *       discarded. Other calls throw {@link DatabaseReplacedException}. A file without edits

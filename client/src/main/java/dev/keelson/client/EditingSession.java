@@ -89,10 +89,11 @@ public interface EditingSession extends AutoCloseable {
      * others to {@link #keepMine}, which accepts several together. Such a query may not be checked
      * again, so do that just before the save.
      *
-     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and it or an
-     * earlier edit created or read an object that had to get another id, as after a restore. Each
-     * further restore asks again. Ids in plain bytes are not changed: {@link Edit#written} has the
-     * new ones, and a further edit can correct the bytes.
+     * <p>An edit also clashes so if it created or read an object that had to get another id after a
+     * restore. The ids and references that the program still holds do not equal the new ones, so
+     * look those objects up again: {@link Edit#written} has the new ids. Ids in plain bytes are not
+     * changed, so each later edit that wrote plain bytes clashes too, and a further edit can
+     * correct them. Each further restore asks again.
      */
     public static final String UNVERIFIED = "Unverified";
 
@@ -122,7 +123,7 @@ public interface EditingSession extends AutoCloseable {
         return "\"%s\" creates object %d, and a copy of its file has used that id"
             .formatted(edit.label(), id);
       } else if (type.equals(UNVERIFIED)) {
-        return "\"%s\" is from before a restore, an import or a change of ids. Check that it is still wanted, and any ids that it stored in plain bytes"
+        return "\"%s\" is from before a restore, an import or a change of ids. Check that it is still wanted, look up its objects again, and check any ids that it stored in plain bytes"
             .formatted(edit.label());
       }
       return "\"%s\" rests on %s, which %s has changed"

@@ -143,7 +143,9 @@ final class SessionRebase {
       boolean isUnverified =
           original.isUnverified()
               || mayBeSaved.test(original)
-              || doubtful.contains(original.serial);
+              || doubtful.contains(original.serial)
+              // The program may still hold the old id, and a comparison with it would just fail.
+              || Renumbering.uses(original, moved);
       EditRevision edit = revised.get(i);
       edit.enterNewHistory();
       if (moved.pageCount() > 0) {

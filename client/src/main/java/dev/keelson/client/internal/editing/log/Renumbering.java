@@ -69,14 +69,18 @@ public final class Renumbering {
    */
   public static Set<Long> mayHideIds(List<RecordedEdit> edits, ObjectSet moved) {
     return edits.stream()
-        .dropWhile(
-            edit -> !edit.objects.created().intersects(moved) && !edit.reads.intersects(moved))
+        .dropWhile(edit -> !uses(edit, moved))
         .filter(
             edit ->
                 edit.objects.writes().stream()
                     .anyMatch(write -> write.value().length > 0 && !isTyped(write.value())))
         .map(edit -> edit.serial)
         .collect(Collectors.toSet());
+  }
+
+  /** Whether the edit created or read one of these objects. */
+  public static boolean uses(RecordedEdit edit, ObjectSet objects) {
+    return edit.objects.created().intersects(objects) || edit.reads.intersects(objects);
   }
 
   /** None for plain bytes. */
