@@ -138,6 +138,28 @@ class MemorySessionRestoreTest extends RestoreFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileWithoutEditsRemembersWhatItShowedBeforeAndAfterTheRestore(boolean reopens) {
+    Path backup = backup(original);
+    Path file = scratch.resolve("work");
+    session = db.edit(file);
+    session.read(view -> view.get(main));
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+    if (reopens) {
+      session.close();
+      session = db.edit(file);
+    }
+    session.read(view -> view.get(spare));
+    setBore(main, 9);
+
+    session.write("widen", tx -> tx.put(spare, new Pipe(40)));
+    assertThat(session.clashes()).isEmpty();
+    session.write("widen", tx -> tx.put(main, new Pipe(40)));
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
+  }
+
   @Test
   void plainBytesAreCheckedByTheUserIfTheirObjectNeedsAnotherId() {
     long onALaterShard = Ids.of(Ids.pageOf(1000, 1L << 27), 0);

@@ -320,7 +320,7 @@ class SessionModelTest {
     Map<Item, Object> seen = session.read(view -> YARD.read(view, items));
     assertAgrees(seen, after(edits.size()));
     for (Item item : seen.keySet()) {
-      shownAt.merge(item, firstWriter(item) instanceof Made first ? first.ranAt : now(), Math::max);
+      shownAt.merge(item, firstWriter(item) instanceof Made first ? first.restsOn : now(), Math::max);
     }
     seen.keySet().removeIf(this::isWritten);
     shown.putAll(seen);
@@ -385,9 +385,9 @@ class SessionModelTest {
             (base, own, other) -> {
               assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
               checkBase(item, base);
+              shownAt.put(item, now());
               return part;
             });
-        shownAt.put(item, now());
       } catch (KeelsonException refused) {
         assertThat(refused).hasMessageContaining("same change");
         assertThat(part.span()).isEqualTo(((Part) mine).span()).isEqualTo(((Part) theirs).span());

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Node;
 import java.util.Comparator;
@@ -31,11 +32,12 @@ final class Accepted {
     }
   }
 
-  /** Adds what an edit replaces, which was shown or has been accepted before. */
-  void add(RecordedEdit edit) {
+  /** Adds what one of the log's edits replaces, if that has been accepted before. */
+  void add(RecordedEdit edit, EditLog log) {
     long[] read = edit.objects.versions();
     for (int i = 0; i < read.length; i += 2) {
-      if (RecordedEdit.indexOf(edit.objects.writes(), read[i]) >= 0) {
+      if (RecordedEdit.indexOf(edit.objects.writes(), read[i]) >= 0
+ && !log.objects.isUnasked(read[i])) {
         versions.merge(read[i], read[i + 1], Math::max);
       }
     }

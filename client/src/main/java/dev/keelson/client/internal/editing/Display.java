@@ -39,6 +39,9 @@ final class Display extends OverlayView
   interface Notes {
     void onObject(long id, long version);
 
+    /** An unsaved value shows its oldest source, and may hide what changed after that. */
+    void onUnsaved(long id, UnsavedObjects.Sources sources);
+
     /**
      * Is told of a range with all its entries.
      *
@@ -85,8 +88,11 @@ final class Display extends OverlayView
       notes.onObject(id, at.number());
     } else if (edits.log().objects.after(edits.size(), id)
         instanceof UnsavedObjects.State unsaved) {
-      notes.onObject(id, unsaved.sources().oldest());
-      notes.onObject(id, unsaved.sources().newest());
+      if (unsaved.created()) {
+        notes.onObject(id, unsaved.sources().oldest());
+      } else {
+        notes.onUnsaved(id, unsaved.sources());
+      }
     }
   }
 

@@ -51,7 +51,14 @@ final class Displays {
   private record Run<T extends @Nullable Object>(
       T result, RunNotes shown, long snapshot, SaveAttempt save) {}
 
-  private record RunNotes(ShownVersions versions, ShownEntries entries) implements Display.Notes {
+  private record RunNotes(ShownVersions versions, ShownVersions given, ShownEntries entries)
+      implements Display.Notes {
+    @Override
+    public void onUnsaved(long id, UnsavedObjects.Sources sources) {
+      versions.put(id, sources.oldest(), sources.oldest()); // It may no longer be current.
+      given.put(id, sources.newest(), Long.MAX_VALUE);
+    }
+
     @Override
     public void onObject(long id, long version) {
       versions.put(id, version, Long.MAX_VALUE); // It is dated by the run's last snapshot.
@@ -68,8 +75,14 @@ final class Displays {
     }
   }
 
-  /** An offline view has no end, so all that it shows is noted at once. */
-  private record OfflineNotes(SessionState state, SaveAttempt since) implements Display.Notes {
+  /** Notes everything at once, as for an offline view, which has no end. */
+  private record DirectNotes(SessionState state, SaveAttempt since) implements Display.Notes {
+    @Override
+    public void onUnsaved(long id, UnsavedObjects.Sources sources) {
+      onObject(id, sources.oldest());
+      state.shownVersions.putGiven(id, since.countsAsShown(id, sources.newest()), sources.newest());
+    }
+
     @Override
     public void onObject(long id, long version) {
       state.shownVersions.put(id, version, version, since);
@@ -114,6 +127,7 @@ final class Displays {
             throw new DatabaseReplacedException();
           }
           state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
+          state.shownVersions.putAllGiven(run.shown.given, run.snapshot, run.save);
           state.shownEntries.putAll(run.shown.entries, run.snapshot, run.save);
         }
         return run.result;
@@ -126,6 +140,7 @@ final class Displays {
         synchronized (state.shownVersions) {
           if (failed.get() instanceof Run<Boolean> run && !cache.isVoid()) {
             state.shownVersions.putAllGiven(run.shown.versions, run.snapshot, run.save);
+            state.shownVersions.putAllGiven(run.shown.given, run.snapshot, run.save);
           }
         }
       }
@@ -142,7 +157,7 @@ final class Displays {
     if (unsaved.edits.size() > 0) {
       state.keeper.checkUnsavedIn(attempt, unsaved.edits.log());
     }
-    RunNotes notes = new RunNotes(new ShownVersions(), new ShownEntries());
+    RunNotes notes = new RunNotes(new ShownVersions(), new ShownVersions(), new ShownEntries());
     Display display = new Display(attempt, unsaved.edits, state, notes);
     try {
       T result = body.apply(display);
@@ -214,7 +229,8 @@ final class Displays {
                 LongStream.of(edit.written()), LongStream.of(edit.objects.readUnsaved().toArray()))
             .toArray()) {
       if (state.log.objects.latest(id) instanceof UnsavedObjects.State unsaved) {
-        state.shownVersions.putGiven(id, unsaved.sources().newest(), edit.objects.snapshot());
+        long currentAt = unsaved.created() ? edit.objects.snapshot() : unsaved.sources().oldest();
+        state.shownVersions.putGiven(id, unsaved.sources().newest(), currentAt);
         versions.put(id, unsaved.sources().oldest());
       }
     }
@@ -231,8 +247,7 @@ final class Displays {
       each = each.previous();
     }
     var sources = each == null ? new UnsavedObjects.Sources(0, 0) : each.sources();
-    LongStream.of(sources.oldest(), sources.newest())
-        .forEach(version -> state.shownVersions.put(id, version, version, since));
+    new DirectNotes(state, since).onUnsaved(id, sources);
   }
 
   View offline() {
@@ -260,7 +275,7 @@ final class Displays {
         if (savedElsewhere != null) {
           throw savedElsewhere;
         }
-        return new Display(cached, edits, state, new OfflineNotes(state, save));
+        return new Display(cached, edits, state, new DirectNotes(state, save));
       }
     }
   }

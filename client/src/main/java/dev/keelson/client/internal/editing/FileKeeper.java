@@ -139,6 +139,17 @@ final class FileKeeper implements Keeper {
   }
 
   @Override
+  public boolean needsRebase() {
+    return state.log.isEmpty() && state.log.cache.isVoid();
+  }
+
+  @Override
+  public void rebase() {
+    state.log = new EditLog(shared.session.cache());
+    moveIfEmpty(false);
+  }
+
+  @Override
   public void checkUnsavedIn(View view, EditLog log) {
     Seals.findSaved(view, log)
         .forEach(
@@ -322,15 +333,14 @@ final class FileKeeper implements Keeper {
     }
   }
 
-  /** A file without edits forgets the ids and versions of any other history. */
+  /** A file without edits follows its client. What it showed elsewhere counts as changed. */
   private void moveIfEmpty(boolean mayAsk) {
     verify(mayAsk);
     if (state.log.isEmpty() && binding.isForeign(mayAsk)) {
       leaveOtherHistory();
       state.lastSave = new SaveAttempt();
       state.abandoned.clear();
-      state.shownVersions.clear();
-      state.shownEntries.clear();
+      new SessionRebase(state, state.log.cache).rebaseDisplay(state.log);
       steps.rewrite();
     }
   }

@@ -89,10 +89,13 @@ final class MergeBases {
         || edit.indexes.values().stream().anyMatch(use -> !use.changed().isEmpty());
   }
 
-  /** The edits that read the committed object before the first write, since the last merge. */
+  /**
+   * The other edits that read the committed object since the last merge. After the first write only
+   * a nested read can do so.
+   */
   private Stream<RecordedEdit> readers() {
     return log.edits().stream()
-        .takeWhile(edit -> edit.serial < first.serial) // Later ones were given the unsaved value.
+        .filter(edit -> edit.serial < first.serial || !(writers.isEmpty() || writers.contains(edit)))
         .filter(edit -> edit.reads.contains(id) && !log.isResolved(edit, id));
   }
 

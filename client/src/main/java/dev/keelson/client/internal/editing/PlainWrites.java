@@ -32,6 +32,9 @@ final class PlainWrites {
   /** See {@link RecordedEdit#putsFromOwnReads}. */
   final PageMasks fromOwnReads = new PageMasks();
 
+  /** Whether a checked put keeps a colleague's change that was neither shown nor accepted. */
+  boolean keepsUnseenChange;
+
   private final SessionState state;
   private final EditLog earlier;
   private final DraftHost host;
@@ -116,28 +119,35 @@ final class PlainWrites {
               || (isWrittenAgain(id) && state.shownVersions.hasShown(id, read));
       known = isAccepted ? read : shown.orElse(read);
     } else if (host.draft.wasOnlyPutChecked(id)) {
+      keepsUnseenChange |= lastSeen(id, read) < read;
       return read;
     } else if (!isPlainPut(write) || fromOwnReads.contains(id)) {
-      known =
-          unsaved == null || unsaved.isUnasked()
-              ? Math.max(accepted.versionOf(id), state.shownVersions.lastOf(id).orElse(read))
-              : read;
+      known = lastSeen(id, read);
     } else if (isWrittenAgain(id) && read > readBefore.getOrDefault(id, read)) {
       throw cannotRedo(id);
     } else {
       known = shown.orElse(read);
     }
     // An unsaved value has the colleagues' changes up to the version that it replaces.
-    if (known >= (unsaved == null ? read : Math.min(read, unsaved.state().replaces))) {
+    long beneath = unsaved == null ? read : Math.min(read, unsaved.state().replaces);
+    long newestShown = Math.min(read, state.shownVersions.newestOf(id));
+    if (known >= beneath && !(isPlainPut(write) && newestShown > beneath)) {
       return read;
     }
     boolean mayUseRead =
         unsaved == null
             && write.kind() != Write.Kind.DELETE
             && (!isPlainPut(write) || host.draft.wasReadByBody(id));
-    long latest = mayUseRead ? read : Math.min(read, state.shownVersions.newestOf(id));
+    long latest = mayUseRead ? read : newestShown;
     madeFrom[n] = known <= 0 ? RecordedEdit.NO_BASE : latest;
     return known;
+  }
+
+  /** The newest version that the user has been shown or has accepted, if there is any. */
+  private long lastSeen(long id, long read) {
+    return earlier.objects.isUnasked(id)
+        ? Math.max(accepted.versionOf(id), state.shownVersions.lastOf(id).orElse(read))
+        : read;
   }
 
   private boolean isWrittenAgain(long id) {

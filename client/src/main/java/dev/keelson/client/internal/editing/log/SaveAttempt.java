@@ -102,7 +102,7 @@ public final class SaveAttempt {
    * The version that counts as shown, given one that was. The session's own saves, from this one
    * on, are no news to its display, unless a colleague's version came between.
    */
-  long countsAsShown(long id, long version) {
+  public long countsAsShown(long id, long version) {
     long shown = version;
     for (SaveAttempt save = this; save != null; save = save.next) {
       if (save.state instanceof Committed(long number) && number > shown) {

@@ -129,6 +129,7 @@ public final class ShownVersions {
   public synchronized void putGiven(long id, long version, long currentAt) {
     if (lastOf(id).orElse(version) < version) {
       newest = Math.max(newest, version);
+      earliest = Math.min(earliest, currentAt);
       set(id, 0, last(id));
     } else {
       put(id, version, currentAt);
@@ -204,6 +205,7 @@ public final class ShownVersions {
         });
     display.later.forEach(note::put);
     hasForgotten |= display.hasForgotten;
+    earliest = Math.min(earliest, display.earliest);
   }
 
   /**

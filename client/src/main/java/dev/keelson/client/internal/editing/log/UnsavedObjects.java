@@ -61,9 +61,9 @@ public final class UnsavedObjects {
     return latest.get(id) instanceof State state && state.created;
   }
 
-  /** See {@link State#isUnasked}. */
+  /** See {@link State#isUnasked}. That holds too where no edit writes the object. */
   public boolean isUnasked(long id) {
-    return latest.get(id) instanceof State state && state.isUnasked;
+    return !(latest.get(id) instanceof State state) || state.isUnasked;
   }
 
   public boolean isDeleted(long id) {
