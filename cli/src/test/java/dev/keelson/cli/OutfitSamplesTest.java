@@ -39,7 +39,7 @@ class OutfitSamplesTest extends SamplesFixture {
         options -> {
           String at = "--cluster=" + String.join(",", options.addresses());
           try (Keelson db = Keelson.connect(options)) {
-            assertFormats(db, TableFormat.UNTYPED, TableFormat.UNTYPED);
+            assertFormats(db, TableFormat.TYPED, TableFormat.UNTYPED);
             keelson("status", "--wait", at).succeeds();
             keelson("upgrade", "finish", at).succeeds();
             assertFormats(db, TableFormat.TYPED, TableFormat.UNTYPED);

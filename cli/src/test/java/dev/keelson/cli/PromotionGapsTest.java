@@ -9,19 +9,15 @@ import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.console.Waiting;
-import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.net.Addresses;
-import dev.keelson.server.wire.Command;
-import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -63,39 +59,6 @@ class PromotionGapsTest extends RestoreFixture {
           .forEach(_ -> {});
     }
     assertThat(standbys).anyMatch(PromotionGapsTest::isRehearsal);
-  }
-
-  @Test
-  void aStandbyThatCannotShowAPromotionStopsAnothersUntilItsUpgradeIsFinished() throws IOException {
-    Cluster old = cluster(1);
-    Path file = backup(old);
-    old.stop();
-    var folder = new ClusterFolder(scratch.resolve("standby"));
-    var standby = new Cluster(folder, addresses(1), List.of());
-    keelson(
-            "init",
-            "--folder",
-            folder.path(),
-            "--authority-from",
-            old.folder().path(),
-            standby.addresses())
-        .succeeds();
-    Node.found(
-        folder.config(2),
-        List.of(new Topology.Node(2, standby.addresses().getFirst(), "", false)),
-        1,
-        1,
-        new Command.Upgrade(FormatVersion.V0_5.folderFormat()),
-        new Command.Restoring(true));
-    try (var _ = Node.start(folder.config(2), Tuning.forHeap(256 << 20))) {
-      keelson("restore", file, standby.at()).succeeds();
-      Cluster other = rehearsalOf(old, file);
-      keelson("promote", GONE, other.at())
-          .failsWith("promoted at " + standby.addresses().getFirst());
-      keelson("promote", GONE, "--keep-changes", standby.at()).failsWith("upgrade finish");
-      keelson("upgrade", "finish", "--rehearsal", standby.at()).succeeds();
-      keelson("promote", GONE, other.at()).succeeds();
-    }
   }
 
   @Test

@@ -121,8 +121,6 @@ class ReleaseSamplesTest extends SamplesFixture {
             db.write(tx -> assertWhole(release, tx));
           }
           String at = "--cluster=" + options.addresses().getFirst();
-          keelson("promote", GONE, at).failsWith("upgrade finish");
-          keelson("upgrade", "finish", "--rehearsal", at).succeeds();
           keelson("promote", GONE, at).succeeds();
           try (Keelson db = Keelson.connect(options)) {
             assertWholeAndWritable(release, db);

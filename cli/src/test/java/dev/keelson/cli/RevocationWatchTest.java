@@ -29,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -128,10 +127,8 @@ class RevocationWatchTest extends RestoreFixture {
         .value();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V0_5", "V0_6"})
-  void aRehearsalTakesOnlyItsOwnCredentialsUntilItsOriginalsUpgradeIsFinished(FormatVersion version)
-      throws IOException {
+  @Test
+  void aRehearsalTakesOnlyItsOwnCredentialsUntilItsOriginalsUpgradeIsFinished() throws IOException {
     var folder = new ClusterFolder(scratch.resolve("original"));
     var old = new Cluster(folder, addresses(1), List.of());
     keelson("init", "--folder", folder.path(), old.addresses()).succeeds();
@@ -140,7 +137,7 @@ class RevocationWatchTest extends RestoreFixture {
         List.of(new Topology.Node(1, old.addresses().getFirst(), "", false)),
         1,
         1,
-        new Command.Upgrade(version.folderFormat()));
+        new Command.Upgrade(FormatVersion.V0_6.folderFormat()));
     try (var _ = Node.start(folder.config(1), Tuning.forHeap(256 << 20));
         Admin admin = Admin.connect(old.options())) {
       Path ann = issue(old, "ann", "ann");
@@ -152,11 +149,8 @@ class RevocationWatchTest extends RestoreFixture {
       restart(standby);
       assertTakesOnlyItsOwnCredentials(standby, bob);
       ClientOptions rehearsal = standby.options().withRehearsal(true);
-      if (version == FormatVersion.V0_5) {
-        assertTakesOnlyItsOwnCredentials(standby, ann);
-      } else { // It has heard of her, but cannot rely on the list being whole.
-        assertDenied(rehearsal.withCredentials(ann));
-      }
+      // It has heard of her, but cannot rely on the list being whole.
+      assertDenied(rehearsal.withCredentials(ann));
 
       admin.finishUpgrade();
       connect(rehearsal.withCredentials(bob)).write(tx -> tx.create(VALUE));

@@ -57,9 +57,8 @@ class WholeOrRefusedTest extends SharedObjects {
   }
 
   @Test
-  @SuppressWarnings("deprecation") // Release 0.4.0 matched records by their keys.
   void renumberedRecordsDoNotSwapFields() {
-    record Fitting(@Key String tag, int bore) {}
+    record Fitting(String tag, int bore) {}
     record Pipe(String name, List<Fitting> fittings) {}
     var renumbered = new Pipe("main", List.of(new Fitting("F1", 65)));
     assertRefused(tx -> tx.put(pipe.as(Pipe.class), renumbered), "heat");

@@ -20,7 +20,7 @@ public enum FormatVersion {
   public static final FormatVersion NEWEST = ALL[ALL.length - 1];
 
   /** The oldest that this build writes, and that its nodes speak. Earlier ones it only reads. */
-  public static final FormatVersion OLDEST_WRITTEN = V0_5;
+  public static final FormatVersion OLDEST_WRITTEN = V0_6;
 
   private final String release;
   private final int folderFormat;

@@ -56,13 +56,15 @@ public record Offer(Range client, Range peer) {
     int newest = Math.min(own.newest, other.newest);
     if (newest < Math.max(own.oldest, other.oldest)) {
       throw new MalformedException(
-          "%s%s, and this side (Keelson %s) %s. Upgrade %s side"
+          "%s%s, and this side (Keelson %s) %s. Upgrade %s"
               .formatted(
                   Wire.OTHER_VERSION,
                   other,
                   ReleaseNumber.CURRENT,
                   own,
-                  own.newest < other.newest ? "this" : "the other"));
+                  own.newest < other.newest
+                      ? "this side"
+                      : "the other side. If that is a cluster at version 0.5, stop all its nodes, and start them with the new release"));
     }
     return Arrays.stream(FormatVersion.values())
         .filter(version -> number.applyAsInt(version) == newest)

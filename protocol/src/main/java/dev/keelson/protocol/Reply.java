@@ -178,7 +178,7 @@ public sealed interface Reply {
    * node cannot tell which of its last entries were acknowledged, so all of them count.
    *
    * @param members also those that the last entries would remove
-   * @param details null from a node of 0.5.0, which cannot be suspended either
+   * @param details never null in a version that is still spoken
    */
   @Tag(30)
   record OwnLog(
@@ -328,8 +328,7 @@ public sealed interface Reply {
   /**
    * Sent unasked, before the refusal that ends the session: the client's name is revoked.
    *
-   * @param databases the one that says so, and those that it was restored from or has replaced. A
-   *     node of 0.5.0 names none.
+   * @param databases the one that says so, and those that it was restored from or has replaced.
    * @param restoredAt its nodes' addresses if it is a restore, which may have replaced a database
    *     that it knows nothing of
    */

@@ -25,6 +25,13 @@ public final class StoredCodec<T> {
     return length >= 2 && (bytes[offset] & 0xFF) > MARK && bytes[offset + 1] == 0;
   }
 
+  /** The version in which these bytes were written. */
+  public FormatVersion versionOf(byte[] bytes) {
+    return isMarked(bytes, 0, bytes.length)
+        ? FormatVersion.ofFolderFormat(bytes[0] & (MARK - 1))
+        : unmarked;
+  }
+
   /** The codec of what follows the mark. */
   public Codec<T> at(FormatVersion version) {
     return codec.at(version);

@@ -14,7 +14,6 @@ import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
@@ -387,7 +386,7 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
   }
 
-  /** The names that a rehearsal refuses, also on its original's word. Needs cluster version 0.6. */
+  /** The names that a rehearsal refuses, also on its original's word. */
   public List<String> refusedNames(long database) {
     return call(new Request.Admin.RevokedNames(List.of(database)), Reply.RevokedNames.class)
         .names();
@@ -397,13 +396,6 @@ public final class AdminClient implements Admin {
   public List<String> refusedNames(String address, long database) {
     Reply reply = ask(address, new Request.Admin.RevokedNames(List.of(database)));
     return Caller.expect(reply, Reply.RevokedNames.class).names();
-  }
-
-  /** Whether the cluster's version has {@link #amendSource}. */
-  public boolean canAmendSource() {
-    NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();
-    return !ReleaseNumber.parse(gateway.releases().clusterVersion())
-        .isBefore(ReleaseNumber.parse(FormatVersion.V0_6.release()));
   }
 
   /** See {@link Request.Admin.AmendSource}. */

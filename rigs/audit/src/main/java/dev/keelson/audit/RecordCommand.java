@@ -70,7 +70,7 @@ final class RecordCommand implements Callable<Integer> {
   @Option(
       names = "--earlier",
       paramLabel = "FOLDER",
-      description = "The jars of 0.4.0, whose client the scene RELEASES then tries.")
+      description = "The jars of 0.5.0, whose client the scene RELEASES then tries.")
   @Nullable Path earlierJars;
 
   @Override

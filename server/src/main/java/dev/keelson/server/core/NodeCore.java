@@ -197,6 +197,10 @@ public final class NodeCore implements NodeLogic {
       return;
     }
     switch (message) {
+      case PeerMessage.Append append -> {
+        VersionFollower.checkLeader(append, feed.identity());
+        raft.onMessage(from, append);
+      }
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);

@@ -1,7 +1,6 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -115,10 +114,7 @@ final class Heartbeats {
     if (renewals.isEmpty()) {
       return;
     }
-    if (!feed.ledger().version().includes(FormatVersion.V0_6)) {
-      renewals.forEach(forwarder::hint);
-      renewals.clear();
-    } else if (gathering.isDue(context.now()) || renewals.size() == MAX_RENEWALS) {
+    if (gathering.isDue(context.now()) || renewals.size() == MAX_RENEWALS) {
       forwarder.hint(new PeerMessage.Renewals(List.copyOf(renewals)));
       renewals.clear();
     }

@@ -57,7 +57,7 @@ final class HistoryReads {
     this.feed = feed;
     this.history = history;
     this.applied = applied;
-    underWay = new ReadsUnderWay(context, feed);
+    underWay = new ReadsUnderWay(context);
   }
 
   void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {

@@ -1,7 +1,5 @@
 package dev.keelson.server.history;
 
-import dev.keelson.protocol.FormatVersion;
-import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -17,18 +15,16 @@ public final class ReadsUnderWay {
   private record Call(int from, long number) {}
 
   private final CoreContext context;
-  private final LedgerView feed;
   private final Set<Call> calls = new HashSet<>();
 
-  public ReadsUnderWay(CoreContext context, LedgerView feed) {
+  public ReadsUnderWay(CoreContext context) {
     this.context = context;
-    this.feed = feed;
   }
 
   /** Returns whether the call is under way already, and so needs nothing more. */
   public boolean takesRepeat(int from, long call) {
     boolean isRepeat = !calls.isEmpty() && calls.contains(new Call(from, call));
-    if (isRepeat && feed.ledger().version().includes(FormatVersion.V0_6)) {
+    if (isRepeat) {
       context.send(from, new ReadResult(call, Status.WORKING, List.of(), 0));
     }
     return isRepeat;

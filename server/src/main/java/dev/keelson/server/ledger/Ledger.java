@@ -563,7 +563,7 @@ public final class Ledger {
         times.onEpoch(commitNumber);
         if (epochs.size() > SequencerLimits.MAX_EPOCHS) {
           Epoch oldest = epochs.removeFirst();
-          if (version().includes(FormatVersion.V0_6)) {
+          if (!releases.isOutdated()) {
             oldTerms.add(oldest.epoch, epochs.getFirst().startNumber);
           }
         }
@@ -672,7 +672,7 @@ public final class Ledger {
   }
 
   private boolean notesBaselineChanges() {
-    return unpromoted && !restoring && version().includes(FormatVersion.V0_6);
+    return unpromoted && !restoring && !releases.isOutdated();
   }
 
   private boolean namesOrDropsBaseline(Command.OfHistory change) {

@@ -15,6 +15,14 @@ public record Releases(int folderFormat, ReleaseNumber oldestClient) {
   static final Releases FOUNDING =
       new Releases(FormatVersion.NEWEST.folderFormat(), ReleaseNumber.NONE);
 
+  /**
+   * Whether the log has only reached a version that this build no longer writes. Its entries so far
+   * are applied by the rules of then, and the next leader raises the version.
+   */
+  public boolean isOutdated() {
+    return folderFormat < FormatVersion.OLDEST_WRITTEN.folderFormat();
+  }
+
   FormatVersion version() {
     return FormatVersion.ofFolderFormat(
         Math.max(folderFormat, FormatVersion.OLDEST_WRITTEN.folderFormat()));

@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.Topology.Placement;
@@ -96,9 +95,8 @@ final class HistoryHandover {
    */
   private boolean awaitsSuccessor(int shard) {
     Placement now = placement(shard);
-    return ledger.version().includes(FormatVersion.V0_6)
-        && (now.joining() != 0
-            || reports.of(now.replicas().getLast(), shard).anyMatch(ReplicaReport::failed));
+    return now.joining() != 0
+        || reports.of(now.replicas().getLast(), shard).anyMatch(ReplicaReport::failed);
   }
 
   private boolean isSound(int node, int shard) {

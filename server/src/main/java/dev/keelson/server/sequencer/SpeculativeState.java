@@ -3,6 +3,7 @@ package dev.keelson.server.sequencer;
 import static dev.keelson.protocol.CommitRecord.UNDATED;
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
@@ -117,6 +118,9 @@ final class SpeculativeState {
     open();
     if (commands.isEmpty()) { // Unless its first time has begun one, the term needs an epoch.
       beginEpoch();
+    }
+    if (ledger.releases().isOutdated()) {
+      log(new Command.Upgrade(FormatVersion.OLDEST_WRITTEN.folderFormat()));
     }
   }
 

@@ -78,7 +78,7 @@ final class Reads {
     this.feed = feed;
     this.history = history;
     this.replicas = replicas;
-    underWay = new ReadsUnderWay(context, feed);
+    underWay = new ReadsUnderWay(context);
   }
 
   void onRead(int from, Read read) {

@@ -43,7 +43,6 @@ public enum Counter implements Metric {
   FOREIGN_MESSAGES(
       "Messages that were ignored because they came from a revoked node or another database."),
   RESERVATIONS("Reservations of objects that this node, as the leader, granted or queued."),
-  RESERVATIONS_POOLED("Always 0, since every reservation is made at the sequencer."),
   RESERVATIONS_LAPSED(
       "Reservations that ended because their client or gateway was silent or gone."),
   RESERVATIONS_EXPIRED("Reservations that ended because they were held past their time limit."),

@@ -6,7 +6,9 @@ import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Output;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -47,6 +49,16 @@ class UpgradeGuardsTest {
     cluster.run(6000);
     assertThat(admin.ask(new Admin.FinishUpgrade()).toString())
         .contains("INVALID", "Node 3 does not answer");
+  }
+
+  @Test
+  void aNodeHaltsRatherThanFollowALeaderThatStillWritesARetiredVersion() {
+    byte[] batch = Batch.CODEC.encode(new Batch(0, List.of()), FormatVersion.V0_5, new Output());
+    List<LogEntry> entries = List.of(new LogEntry(9, new LogEntry.Data(batch)));
+    assertThatThrownBy(
+            () ->
+                cluster.deliver(1, 2, new Append(Cluster.IDENTITY, 9, 50, 9, entries, 50, 0, 0, 0)))
+        .hasMessageContaining("Stop all nodes");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
@@ -131,13 +132,16 @@ class ClientConnectionsTest {
   }
 
   @Test
-  void aCallerOfTheReleaseBeforeOffersIsToldWhatToDo() throws IOException {
-    byte[] magic = {'K', 'E', 'E', 'L', 'S', 'O', 'N', 6};
+  void aClientOfARetiredProtocolLearnsWhichAreSpokenAndIsTurnedAway() throws IOException {
+    Offer.Range only = new Offer.Range(7, 7);
     try (Caller client = new Caller(node)) {
-      client.write(magic).write(Caller.length(2)).write(new byte[] {1, 0});
-      assertThat(client.readBytes(magic.length)).isEqualTo(magic);
-      assertThat(client.read(Wire.ANSWER.at(FormatVersion.V0_5)).reply().toString())
-          .contains("DENIED", "cannot work with 0.4.0", "Upgrade this program's Keelson library");
+      client.write(Wire.preamble(new Offer(only, only)));
+      Offer nodes = Offer.of(client.readBytes(Wire.PREAMBLE_BYTES));
+      assertThatThrownBy(() -> new Offer(only, only).clientVersionWith(nodes))
+          .hasMessageContaining("Upgrade this side");
+      assertThatThrownBy(() -> nodes.peerVersionWith(new Offer(only, only)))
+          .hasMessageContaining("stop all its nodes");
+      client.write(Caller.frame(Wire.HELLO, new Hello.Client("earlier"))).expectEnd();
     }
     assertThat(node.connected).isEmpty();
   }

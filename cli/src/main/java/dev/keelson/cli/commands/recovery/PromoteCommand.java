@@ -40,16 +40,15 @@ import picocli.CommandLine.Option;
         related by `init --authority-from`, and at those that the nodes there name.
         --unreached-are-gone also covers a promoted restore that runs anywhere else.
 
-        A node cannot identify itself if it runs 0.4.0 or earlier, has revoked your name, or
-        hangs. Stop it for good, and it counts as out of reach. No option passes over a node
-        that the others still hear.
+        A node cannot identify itself if it runs at version 0.5 or earlier, has revoked your
+        name, or hangs. Stop it for good, and it counts as out of reach. No option passes over a
+        node that the others still hear.
 
         It refuses while another restore is being promoted. If that promotion was interrupted,
         finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
         it finds the original running.
 
-        Until its `upgrade finish`, a rehearsal from 0.5.0 cannot be promoted, and counts for
-        other restores as being promoted. Nodes' certificates from before 0.6.0 must be renewed.
+        Nodes' certificates from before 0.6.0 must be renewed.
 
         It takes over the names that the nodes reached have revoked, and revokes the original's
         nodes.
@@ -57,7 +56,7 @@ import picocli.CommandLine.Option;
         It suspends the original's commits, checks again, and only then retires any node. A
         refusal resumes them. If the command is interrupted, run it again: the nodes retired so
         far then count as out of reach. If none is retired yet, restarting the original's nodes
-        resumes it. Nodes of 0.5.0 cannot be suspended, so stop their writers first.""")
+        resumes it.""")
 public final class PromoteCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;
@@ -116,11 +115,7 @@ public final class PromoteCommand extends Subcommand {
       if (target.restoring()) {
         throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
       } else if (target.rehearsal()) {
-        if (!admin.canAmendSource()) {
-          throw new CommandException(
-              "At cluster version 0.5, the promoted database could not retire an original that comes"
-                  + " back. Upgrade its nodes, and run `keelson upgrade finish --rehearsal` first.");
-        } else if (!keepChanges
+        if (!keepChanges
             && (admin.database().read(View::commitNumber) != target.restoredAt()
                 || admin.describe().baselinesChanged())) {
           throw new CommandException(
@@ -154,7 +149,7 @@ public final class PromoteCommand extends Subcommand {
   private static void checkAlone(Reply.Described live, ClientOptions cluster, ClusterFolder folder)
       throws IOException {
     try (AdminClient brief = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE))) {
-      Rivals rivals = new Rivals(brief, cluster, live, addressesIn(folder, cluster));
+      Rivals rivals = new Rivals(brief, live, addressesIn(folder, cluster));
       // The original's nodes are revoked by now, so they show only that they run.
       List<String> others = new ArrayList<>(rivals.runningUnanswered());
       rivals.reached().stream()

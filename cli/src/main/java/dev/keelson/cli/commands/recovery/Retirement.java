@@ -35,9 +35,9 @@ import java.util.stream.Stream;
 final class Retirement {
   private static final String REFUSED = "Nothing was retired or promoted. ";
 
-  /** Nodes that could not be suspended may yet refuse, above all their leader, so they go first. */
+  /** A leader is the likeliest to refuse, so it goes first. */
   private static final Comparator<Reached> ORDER =
-      Comparator.comparing(Retirement::canBeSuspended).thenComparing(node -> !node.log().leads());
+      Comparator.comparing(node -> !node.log().leads());
 
   /** Longer than a node counts as heard after it has stopped. */
   private static final Duration FALLING_SILENT = Duration.ofSeconds(10);
@@ -85,15 +85,10 @@ final class Retirement {
         do {
           rivals =
               new Rivals(
-                  brief,
-                  cluster,
-                  successor,
-                  Stream.concat(hints.stream(), suspended.stream()).toList());
+                  brief, successor, Stream.concat(hints.stream(), suspended.stream()).toList());
           // An interrupted run may have suspended them. Any that it has retired are missing.
           if (rivals.missing().isEmpty() || !mark.mayHaveRetired()) {
-            rivals.reached().stream()
-                .filter(Retirement::canBeSuspended)
-                .forEach(node -> toResume.add(node.address()));
+            rivals.reached().forEach(node -> toResume.add(node.address()));
           }
           siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
           check(rivals, siblings);
@@ -149,7 +144,7 @@ final class Retirement {
     List<String> objections = new ArrayList<>();
     if (!rivals.beingPromoted().isEmpty()) {
       objections.add(
-          "Another restore is being promoted at %s, or has cluster version 0.5 and cannot tell. Stop those nodes, or finish their interrupted promotion or their upgrade."
+          "Another restore is being promoted at %s. Stop those nodes, or finish their interrupted promotion."
               .formatted(String.join(", ", rivals.beingPromoted())));
     }
     if (!running.isEmpty()) {
@@ -228,15 +223,11 @@ final class Retirement {
     }
   }
 
-  private static boolean canBeSuspended(Reached node) {
-    return node.log().details() != null;
-  }
-
-  /** Returns false if all that can be suspended already were. */
+  /** Returns false if all were suspended already. */
   private boolean suspendAny(Rivals rivals, AdminClient admin) {
     boolean any = false;
     for (Reached node : rivals.reached()) {
-      if (canBeSuspended(node) && suspended.add(node.address())) {
+      if (suspended.add(node.address())) {
         toResume.add(node.address());
         any = true;
         try {
@@ -293,9 +284,9 @@ final class Retirement {
   private void retireAll(Rivals rivals, AdminClient admin) {
     for (Reached node : rivals.reached().stream().sorted(ORDER).toList()) {
       long through = declared.abandonLaterCommits ? Long.MAX_VALUE : rivals.lastCommitKept(node);
-      long run = canBeSuspended(node) ? mark.run() : 0;
       try {
-        admin.retire(node.address(), node.log().identity(), successor.identity(), through, run);
+        admin.retire(
+            node.address(), node.log().identity(), successor.identity(), through, mark.run());
         toResume.clear();
       } catch (AdminClient.NotRetiredException refusal) {
         throw didNotRetire(node, refusal);
@@ -349,11 +340,7 @@ final class Retirement {
     rivals
         .missing()
         .forEach(node -> out.println("Gone, by your word: " + Printable.printable(node) + "."));
-    if (!rivals.withoutDetails().isEmpty()) {
-      out.printf(
-          "The nodes at %s ran 0.5.0 with no quorum, so their baselines and revoked names were not compared.%n",
-          Printable.printable(String.join(", ", rivals.withoutDetails())));
-    } else if (!rivals.missing().isEmpty() && cluster.credentials() != null) {
+    if (!rivals.missing().isEmpty() && cluster.credentials() != null) {
       out.println(
           "If only those nodes knew that a name was revoked after the backup, revoke it again.");
     }

@@ -3,21 +3,18 @@ package dev.keelson.cli.commands.recovery;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.deploy.PromotedRestore;
-import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -37,7 +34,11 @@ final class Rivals {
   }
 
   /** A node that answered, with what its own log says. */
-  record Reached(String address, Reply.OwnLog log) implements Finding {}
+  record Reached(String address, Reply.OwnLog log) implements Finding {
+    Reply.OwnLog.Details details() {
+      return Objects.requireNonNull(log.details());
+    }
+  }
 
   /**
    * No answer came.
@@ -49,7 +50,6 @@ final class Rivals {
   private record Missing(long database, String inWords) {}
 
   private final AdminClient admin;
-  private final ClientOptions cluster;
   private final long successor;
   private final List<String> successorsAddresses;
   private final List<Original> originals;
@@ -58,22 +58,14 @@ final class Rivals {
   /** The nodes to retire. */
   private final List<Reached> rivals = new ArrayList<>();
 
-  /** By database, what a session has shown in place of its nodes of 0.5.0, if one opened. */
-  private final Map<Long, Optional<Reply.OwnLog.Details>> fromSessions = new HashMap<>();
-
   /**
    * Searches.
    *
    * @param admin asks the nodes, and should not wait long for one
    * @param hints addresses to ask besides those that the backup and the nodes themselves name
    */
-  Rivals(
-      AdminClient admin,
-      ClientOptions cluster,
-      Reply.Described rehearsal,
-      Collection<String> hints) {
+  Rivals(AdminClient admin, Reply.Described rehearsal, Collection<String> hints) {
     this.admin = admin;
-    this.cluster = cluster;
     successor = rehearsal.identity();
     successorsAddresses = rehearsal.gateways();
     originals = Original.in(rehearsal.source());
@@ -97,10 +89,7 @@ final class Rivals {
   List<String> incomparable() {
     return rivals.stream()
         .filter(node -> node.log().commitNumber() > 0)
-        .filter(
-            node ->
-                detailsOf(node).isEmpty()
-                    || originalsOf(node).anyMatch(original -> original.epochEnds().isEmpty()))
+        .filter(node -> originalsOf(node).anyMatch(original -> original.epochEnds().isEmpty()))
         .map(Reached::address)
         .toList();
   }
@@ -119,7 +108,7 @@ final class Rivals {
     }
     Set<Naming> kept = restored.stream().map(Naming::new).collect(Collectors.toSet());
     return rivals.stream()
-        .flatMap(node -> detailsOf(node).stream())
+        .map(Reached::details)
         .flatMap(details -> details.baselines().stream())
         .filter(baseline -> !kept.contains(new Naming(baseline)))
         .map(Reply.Baselines.Entry::name)
@@ -130,7 +119,7 @@ final class Rivals {
   /** The names that they have revoked. What a rehearsal revokes is only a trial. */
   List<String> revoked() {
     return live()
-        .flatMap(node -> detailsOf(node).stream())
+        .map(Reached::details)
         .flatMap(details -> details.revoked().stream())
         .distinct()
         .toList();
@@ -161,33 +150,6 @@ final class Rivals {
         rivals.stream()
             .flatMap(node -> node.log().members().stream())
             .map(Reply.OwnLog.Member::node));
-  }
-
-  /** The addresses of the nodes of which only a commit number is known. */
-  List<String> withoutDetails() {
-    return rivals.stream().filter(node -> detailsOf(node).isEmpty()).map(Reached::address).toList();
-  }
-
-  private Optional<Reply.OwnLog.Details> detailsOf(Reached node) {
-    return Optional.ofNullable(node.log().details())
-        .or(() -> fromSessions.computeIfAbsent(node.log().identity(), this::askInSession));
-  }
-
-  /** A node of 0.5.0 tells these only in a session, which needs a quorum. */
-  private Optional<Reply.OwnLog.Details> askInSession(long database) {
-    ClientOptions options =
-        ClientOptions.of(rivalsOf(database).map(Reached::address).toArray(String[]::new))
-            .withCredentials(cluster.credentials())
-            .withTimeout(StatusPoll.PATIENCE);
-    try (AdminClient session = AdminClient.connect(options).ofEitherKind()) {
-      List<Reply.Baselines.Entry> baselines = session.baselines();
-      Reply.Described ledger = session.describe();
-      return Optional.of(
-          new Reply.OwnLog.Details(
-              ledger.epochs(), baselines, ledger.revoked(), ledger.nextPages()));
-    } catch (KeelsonException noQuorum) {
-      return Optional.empty();
-    }
   }
 
   /** Asks these addresses, and then those of the members that the rivals there name. */
@@ -265,10 +227,7 @@ final class Rivals {
         && itsOriginals.stream().anyMatch(this::isOriginal);
   }
 
-  /**
-   * The addresses of related rehearsals that bear a {@link PromotionMark}, and of siblings whose
-   * cluster version is too old to show one.
-   */
+  /** The addresses of related rehearsals that bear a {@link PromotionMark}. */
   List<String> beingPromoted() {
     return findings.values().stream()
         .filter(
@@ -276,8 +235,7 @@ final class Rivals {
                 finding instanceof Reached(_, Reply.OwnLog log)
                     && log.rehearsal()
                     && (isOriginal(log.identity()) || isSibling(log))
-                    && (Original.promotionNotesIn(log.source()).run() != 0
-                        || (log.details() == null && isSibling(log))))
+                    && Original.promotionNotesIn(log.source()).run() != 0)
         .map(Finding::address)
         .toList();
   }
@@ -290,7 +248,7 @@ final class Rivals {
                 new PromotedRestore(
                     node.log().identity(),
                     Original.databasesIn(node.log().source()),
-                    detailsOf(node).map(Reply.OwnLog.Details::nextPages).orElse(List.of()),
+                    node.details().nextPages(),
                     !node.log().rehearsal()))
         .toList();
   }
@@ -303,8 +261,7 @@ final class Rivals {
     Set<String> heard = new LinkedHashSet<>();
     for (Reached node : rivals) {
       String name = Credentials.Subject.ofNode(node.log().node()).name();
-      Reply.OwnLog.Details own = node.log().details();
-      if (own != null && own.revoked().contains(name)) {
+      if (node.details().revoked().contains(name)) {
         continue; // It hears nobody, and shows no status.
       }
       NodeStatus status = admin.status(node.address());
@@ -329,8 +286,7 @@ final class Rivals {
   }
 
   private boolean isAhead(Reached node) {
-    List<Reply.Described.Epoch> epochs =
-        detailsOf(node).map(Reply.OwnLog.Details::epochs).orElse(List.of());
+    List<Reply.Described.Epoch> epochs = node.details().epochs();
     return originalsOf(node)
         .noneMatch(original -> original.covers(node.log().commitNumber(), epochs));
   }

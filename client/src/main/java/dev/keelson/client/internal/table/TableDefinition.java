@@ -91,7 +91,7 @@ public record TableDefinition(
   public static TableDefinition createParts(Transaction tx, List<IndexSpec> specs) {
     return withEmptyTrees(
         tx,
-        TableFormat.ofNewTable(tx),
+        TableFormat.TYPED,
         Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
   }
 

@@ -13,7 +13,7 @@ public enum TableFormat {
   TYPED(2);
 
   static final String HOW_TO_UPGRADE =
-      "finish the upgrade, run `keelson upgrade oldest-client 0.6` and call addIndex again";
+      "run `keelson upgrade oldest-client 0.6` and call addIndex again";
 
   public final int number;
 
@@ -21,17 +21,10 @@ public enum TableFormat {
     this.number = number;
   }
 
-  /** Until an upgrade is finished, all programs must be able to go back to release 0.5.0. */
-  static TableFormat ofNewTable(View view) {
-    NodeStatus.Releases releases = ((TableTransaction) view).releases();
-    return releases == null || knowsTypes(releases.clusterVersion()) ? TYPED : UNTYPED;
-  }
-
   /** The format that a table in this one may take on. No client that may connect loses a table. */
   TableFormat upgraded(View view) {
     return this == UNTYPED
             && ((TableTransaction) view).releases() instanceof NodeStatus.Releases releases
-            && knowsTypes(releases.clusterVersion())
             && knowsTypes(releases.oldestClient())
         ? TYPED
         : this;

@@ -84,11 +84,11 @@ public final class Releases {
     expect(cluster.run("log"), "floor_lifted");
   }
 
-  /** A client of 0.4.0, whose jars are in this folder, must be told why it is refused. */
+  /** A client of 0.5.0, whose jars are in this folder, must be told why it is refused. */
   public void tryEarlierRelease(Path jars) throws IOException {
     cluster.processes.install(Cluster.ADMIN, jars.toAbsolutePath() + "/*");
     String printed = cluster.output("log");
-    System.out.print("0.4.0 is told: " + printed);
+    System.out.print("0.5.0 is told: " + printed);
     expect(printed.contains("protocol") || printed.contains("release"), "earlier_release_refused");
     cluster.processes.install(Cluster.ADMIN, Jvm.THIS_RELEASE);
   }

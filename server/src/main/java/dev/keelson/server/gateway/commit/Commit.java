@@ -2,7 +2,6 @@ package dev.keelson.server.gateway.commit;
 
 import static dev.keelson.server.support.AgentContext.check;
 
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -505,10 +504,8 @@ final class Commit {
   private Command.Commit command() {
     int kibibytes = (int) (weight >> 10);
     long lockOwner = request.lockingClient() == request.id().client() ? 0 : request.lockingClient();
-    return feed.ledger().version().includes(FormatVersion.V0_6)
-        ? new Command.Commit(
-            request.id(), key, kibibytes, written, deleted, lockOwner, request.wholes())
-        : new Command.Commit(request.id(), key, kibibytes, written, deleted);
+    return new Command.Commit(
+        request.id(), key, kibibytes, written, deleted, lockOwner, request.wholes());
   }
 
   private PeerMessage.@Nullable Deferral deferral() {

@@ -347,10 +347,6 @@ final class Acceptor implements AutoCloseable {
         context.pipeline().remove(this);
         context.fireChannelRead(received);
         return false;
-      } else if (start.equals(OldCaller.MAGIC)) {
-        context.pipeline().replace(this, null, new OldCaller(connectionFaults, CALLER_PATIENCE));
-        context.fireChannelRead(received);
-        return false;
       }
       send(context.channel(), Wire.preamble(offer));
       return true;

@@ -44,9 +44,7 @@ class LayoutsTest {
   private static final Path PINS = Path.of("src/test/resources/layouts");
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"V0_1", "V0_2", "V0_4"})
+  @EnumSource(from = "V0_6")
   void clientsMessages(FormatVersion version) throws IOException {
     assertPinned(
         "client-protocol",
@@ -58,9 +56,7 @@ class LayoutsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"V0_1", "V0_2", "V0_4"})
+  @EnumSource(from = "V0_6")
   void peersMessages(FormatVersion version) throws IOException {
     assertPinned(
         "peer-protocol",
@@ -83,9 +79,12 @@ class LayoutsTest {
                   Place.Directory.class)
               + at(version, CommitRecord.class);
     }
-    if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
+    if (version.includes(FormatVersion.V0_5)) {
       layouts += fixed(CheckpointRecord.class, ManifestEdit.class);
-      layouts += ledgersLimits() + ledgersChecksum(version);
+      layouts += ledgersLimits();
+    }
+    if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
+      layouts += ledgersChecksum(version);
     }
     assertPinned("data-folder", FormatVersion::folderFormat, version, layouts);
   }
