@@ -42,8 +42,7 @@ The servers did 1 to 8% less for each core-second in all six pairs. That is with
 It came in 5 of those 12 runs, and in none of 0.6.0's 12. Six more of `peak-a` on `dd4f750a`, with a log of the collector and each thread's CPU, took 650, 657, **1,068**, 666, 579 and 572 µs.
 In the slow one, one of the two worker processes had made 248 collections, where others made about 20. Shenandoah's threads took 16 s of CPU in 18 s, and under 1 s in the other runs. The transactions' own threads took a tenth more.
 
-So the driver's generational Shenandoah can fall into collecting without pause. Why it does so only in the newer build is **open**: the driver's tracing or the client may keep more alive, in a heap that is sized as before.
-Next, read the log's triggers in such a run, and run 0.6.0's driver on the new client.
+So the driver's generational Shenandoah can fall into collecting without pause. The workers [now use its single-generation mode](../decisions/the-load-generators-collector.md).
 
 ## Five nodes, with the leader killed
 

@@ -59,14 +59,17 @@ final class WorkerJvm {
         : List.of();
   }
 
-  /** ZGC's heap is shared memory, for which Linux gives no huge pages by default. */
+  /**
+   * ZGC's heap is shared memory, for which Linux gives no huge pages by default. Shenandoah's
+   * generational mode can collect without pause in a heap that is mostly caches. See
+   * journal/decisions/the-load-generators-collector.md.
+   */
   private static List<String> concurrentCollector() {
     return hasOption("ShenandoahGCMode")
         ? List.of(
             "-XX:+UseShenandoahGC",
-            "-XX:ShenandoahGCMode=generational",
             "-XX:+UnlockExperimentalVMOptions",
-            // Two of its threads would wake every millisecond to see whether to collect.
+            // Its control thread would wake every millisecond to see whether to collect.
             "-XX:ShenandoahControlIntervalMin=10")
         : List.of("-XX:+UseZGC");
   }
