@@ -15,11 +15,6 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
-<<<<<<< HEAD
-import dev.keelson.protocol.Hello;
-=======
-import dev.keelson.protocol.FormatVersion;
->>>>>>> gather
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;

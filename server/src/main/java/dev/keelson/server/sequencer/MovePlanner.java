@@ -92,7 +92,6 @@ final class MovePlanner {
     return now.joining() == 0
         && (now.leaving() == 0
             || (purpose == Purpose.MENDING
-                && ledger.version().includes(FormatVersion.V0_6)
                 && moves.hasCheckpointedChange(shard)));
   }
 

@@ -56,8 +56,7 @@ final class ReplicaMoves {
     Placement now = editor.placement(shard);
     if (!handover.awaits(now.leaving(), shard)) {
       editor.place(shard, now.withMove(0, 0));
-    } else if (ledger.version().includes(FormatVersion.V0_6)
-        && now.replicasAnd(now.leaving()).stream().anyMatch(nodes::isLostAndSilent)) {
+    } else if (now.replicasAnd(now.leaving()).stream().anyMatch(nodes::isLostAndSilent)) {
       editor.place(shard, now.withMove(0, 0).withDonors(now.formerReplicas()));
     }
   }
