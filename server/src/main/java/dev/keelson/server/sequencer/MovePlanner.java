@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.PeerMessage.Fill;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
@@ -91,8 +90,7 @@ final class MovePlanner {
     Placement now = editor.placement(shard);
     return now.joining() == 0
         && (now.leaving() == 0
-            || (purpose == Purpose.MENDING
-                && moves.hasCheckpointedChange(shard)));
+            || (purpose == Purpose.MENDING && moves.hasCheckpointedChange(shard)));
   }
 
   /** The node's report does not show yet what it is about to copy. */
