@@ -33,9 +33,9 @@ All scripts ran on these at `0f8fce2a`. None of the failures that were traced is
 | `ClocksTest.readingsThatWaited...` | 102 | The script | Its pause of 250 ms cost the leader its office. The next one dated by its own clock, which was right within the promise |
 | `UndatedTimesTest.commitsFollowClocks...` | 109, 117 | The script | The clocks went back by more than a commit took. Times do not follow so small a step, so one was repeated, and was 1 ms ahead. Traced on 109 |
 | `ClocksTest.theFirstCommitsAfterAFailOver...` | 129, 132, 134 | The script | With round trips of 4 s between nodes, six campaigns took 40 s and the call needed 20 more. The simulation waits a minute for a call whose timeout is five. Traced on 115 of a later commit |
-| `BulkTest.aBulkCommitThatSlowDisks...` | 8 of the 50 | The script | The client left its gateway after 4 s of stuck disks. The commit was sent once, and `Resolve` told its number, while the script waits for an answer to `Commit`. Traced on 102 and 103. It now counts the requests, and takes either answer. It still fails on 138 and 140, of 61, where the stalls cost the leader its office. On 138 the commit is then sent again |
-| `BulkTest.theWritesOfABulkCommitThatLoses...` | 123 | The script, by reading | The bulk commit came before its rival |
-| `HeatTest.anUpdateReservesAfterTwoLosses...` | 124 | The script, by reading | The rival did not commit within the 6 ms that the body sleeps |
+| `BulkTest.aBulkCommitThatSlowDisks...` | 8 of the 50 | The script | The client left its gateway after 4 s of stuck disks. The commit was sent once, and `Resolve` told its number, while the script waits for an answer to `Commit`. Traced on 102 and 103. It now counts the requests, and takes either answer. It still fails on 138 and 140, of 61, where the stalls cost the leader its office. On 138 the commit is then sent again. On 140 the script asked for a leader when there was none. It now keeps its gateway: 0 of 80 |
+| `BulkTest.theWritesOfABulkCommitThatLoses...` | 123 | The script | The bulk commit came before its rival. Its gateway's links now stall until the rival has committed: 0 of 100 |
+| `HeatTest.anUpdateReservesAfterTwoLosses...` | 124 | The script | The rival did not commit within the 6 ms that the body slept. The update's link now stalls until it has: 0 of 100 |
 | `SettlingTest.aWorkstationThatAlsoChanges...` | 104, 112, 124, 144 | The script, by reading | A referral to the leader takes three more queued changes of the hot object than other commits. At 25% that is chance |
 | `FullLinksAndDisksTest.theDisksAreFull` | 109, 126, 128, 142, 145 | **The system** | A node is judged slow, the staged writes then double, and nothing commits for 4 s, which is the callers' timeout. Seen on 25 of a later commit. Why they double is not traced. `theDisksAreFullOfLargeWritesOnAnySeed` is expected to fail |
 | Three other cases of `FullLinksAndDisksTest`, `TableWritersTest`, `ContentionTest.hotWritersWait...` and `DeckPlanTest.aDistantSaveIsLate...` | One each | Not traced | Each missed a bound on errors, attempts, waits or handovers |

@@ -12,6 +12,7 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
@@ -93,7 +94,8 @@ class BulkTest {
             requests.add(request);
           }
         });
-    Supplier<long[]> load = startLoad(scene.leader());
+    Machine gateway = scene.leader();
+    Supplier<long[]> load = startLoad(gateway);
     scene.await("pieces", () -> writesInPieces() > 0);
 
     for (int stall = 0; stall < 3; stall++) {
@@ -107,7 +109,7 @@ class BulkTest {
     }
 
     long[] ids = load.get();
-    assertWhole(scene.leader(), ids);
+    assertWhole(gateway, ids);
     assertThat(requests).filteredOn(Request.Commit.class::isInstance).hasSize(1);
     // A client may leave a gateway whose disk is stuck, and then asks another for the outcome.
     assertThat(Stream.concat(replies.stream(), resolutions.stream()))
@@ -163,9 +165,10 @@ class BulkTest {
   void theWritesOfABulkCommitThatLosesAreDroppedOnTheLaneThatBroughtThem() {
     Scene.User rival = scene.connect(scene.leader());
     long counter = rival.create(1)[0];
+    Machine gateway = scene.followers().getFirst();
     Supplier<Long> load =
         scene
-            .connect(scene.followers().getFirst())
+            .connect(gateway)
             .start(
                 db ->
                     db.write(
@@ -176,7 +179,12 @@ class BulkTest {
                         }));
     scene.await("pieces", () -> writesInPieces() > 0);
 
+    Network network = scene.cluster.network();
+    nodes.stream()
+        .filter(node -> !node.equals(gateway))
+        .forEach(node -> network.cut(gateway.id(), node.id(), Network.Cut.STALLS));
     rival.increment(counter);
+    network.mendAll();
     assertThat(load.get()).as("its second run writes nothing").isEqualTo(Commit.NONE);
 
     assertThat(sent.stream().filter(PeerMessage.Unstage.class::isInstance))

@@ -9,6 +9,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,8 +72,7 @@ final class HeatTest {
                   Arrays.stream(ids).forEach(tx::get);
                   increment(tx, plan);
                   if (losses.hasNext()) {
-                    var _ = rival.startIncrement(ids[Integer.parseInt(losses.next())]);
-                    owner.workstation.sleep(6 * MILLIS);
+                    overtakeOwner(rival, ids[Integer.parseInt(losses.next())]);
                   }
                 }));
     assertThat(runs[0]).isEqualTo(changed.split(" ").length + 1);
@@ -170,6 +170,20 @@ final class HeatTest {
 
     assertThat(readUntil(connect(), 600 * MILLIS, end).get()).isLessThanOrEqualTo(3);
     assertThat(givenUp.get()).isPositive();
+  }
+
+  /** Holds up all that the owner sends, until the rival has changed the object. */
+  private void overtakeOwner(User rival, long id) {
+    Network network = scene.cluster.network();
+    int site = owner.workstation.site();
+    scene.cluster.machines().forEach(node -> network.cut(site, node.id(), Network.Cut.STALLS));
+    var _ =
+        rival.start(
+            db -> {
+              long number = db.write(tx -> increment(tx, id));
+              world.after(0, network::mendAll);
+              return number;
+            });
   }
 
   /** Runs updates that read the plan for so long. The result is the most attempts that one took. */
