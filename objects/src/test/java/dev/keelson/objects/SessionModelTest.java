@@ -320,7 +320,8 @@ class SessionModelTest {
     Map<Item, Object> seen = session.read(view -> YARD.read(view, items));
     assertAgrees(seen, after(edits.size()));
     for (Item item : seen.keySet()) {
-      shownAt.merge(item, firstWriter(item) instanceof Made first ? first.restsOn : now(), Math::max);
+      shownAt.merge(
+          item, firstWriter(item) instanceof Made first ? first.restsOn : now(), Math::max);
     }
     seen.keySet().removeIf(this::isWritten);
     shown.putAll(seen);

@@ -37,7 +37,7 @@ final class Accepted {
     long[] read = edit.objects.versions();
     for (int i = 0; i < read.length; i += 2) {
       if (RecordedEdit.indexOf(edit.objects.writes(), read[i]) >= 0
- && !log.objects.isUnasked(read[i])) {
+          && !log.objects.isUnasked(read[i])) {
         versions.merge(read[i], read[i + 1], Math::max);
       }
     }

@@ -95,7 +95,8 @@ final class MergeBases {
    */
   private Stream<RecordedEdit> readers() {
     return log.edits().stream()
-        .filter(edit -> edit.serial < first.serial || !(writers.isEmpty() || writers.contains(edit)))
+        .filter(
+            edit -> edit.serial < first.serial || !(writers.isEmpty() || writers.contains(edit)))
         .filter(edit -> edit.reads.contains(id) && !log.isResolved(edit, id));
   }
 
