@@ -31,4 +31,6 @@ On one cluster of three nodes, founded by 0.5.0:
 | One 0.7.0 node beside 0.6.0 at cluster version 0.5 | It halted with the advice. Started with 0.6.0 again, it caught up |
 | All stopped, and started with 0.7.0 | Healthy at cluster version 0.6. A 0.6.0 client worked, a 0.5.0 client was told to upgrade, and `upgrade finish` passed |
 
+The test against the real 0.6.0 found one thing that I had missed. A node of 0.6.0 that has not joined yet offers clients only protocol 7, and a new client took that for a final refusal. It now tries again, as for a node that is down.
+
 A client of 0.4.0 is no longer told why it is refused. The node's log says so.

@@ -1,5 +1,6 @@
 package dev.keelson.protocol;
 
+import java.net.ProtocolException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,10 +45,20 @@ public final class Wire {
    * Reads a node's preamble, and returns the version in which this client speaks with it.
    *
    * @throws MalformedException saying why, if there is none
+   * @throws ProtocolException instead, if that may pass: a node of the previous release offers
+   *     clients an older version until it has learned its cluster's
    */
   public static FormatVersion readNodesPreamble(InputStream in) throws IOException {
     checkMagic(readFully(in, MAGIC_BYTES));
-    return Offer.ALL.clientVersionWith(Offer.of(readFully(in, Offer.BYTES)));
+    Offer nodes = Offer.of(readFully(in, Offer.BYTES));
+    try {
+      return Offer.ALL.clientVersionWith(nodes);
+    } catch (MalformedException e) {
+      if (nodes.peer().newest() == FormatVersion.OLDEST_WRITTEN.peerProtocol()) {
+        throw new ProtocolException(e.getMessage());
+      }
+      throw e;
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.keelson.protocol;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import static dev.keelson.protocol.FormatVersion.NEWEST;
 import static dev.keelson.protocol.FormatVersion.V0_1;
 import static dev.keelson.protocol.FormatVersion.V0_2;
@@ -164,6 +166,14 @@ public class VersionsTest {
     assertThatThrownBy(() -> new Offer(later, later).clientVersionWith(Offer.ALL))
         .hasMessageContaining("Upgrade the other side");
     assertThat(Offer.of(Wire.preamble(new Offer(wider, later)))).isEqualTo(new Offer(wider, later));
+  }
+
+  @Test
+  void aNodeOfThePreviousReleaseThatKnowsNoClusterYetIsWorthTryingAgain() {
+    byte[] preamble = Wire.preamble(new Offer(new Offer.Range(7, 7), new Offer.Range(7, 8)));
+    assertThatThrownBy(() -> Wire.readNodesPreamble(new ByteArrayInputStream(preamble)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Upgrade the other side");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.platform;
 
+import java.net.ProtocolException;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Codec;
@@ -327,6 +328,9 @@ final class SocketLink implements Platform.Link {
         listener.onNode();
       }
       throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
+    } catch (ProtocolException e) {
+      listener.onNode();
+      throw e;
     } catch (IOException e) {
       // A node with TLS just hangs up on a client without, which looks like a node that died.
       throw security == null
