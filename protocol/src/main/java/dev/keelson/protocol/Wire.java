@@ -1,9 +1,9 @@
 package dev.keelson.protocol;
 
-import java.net.ProtocolException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ProtocolException;
 import java.util.Arrays;
 
 /**

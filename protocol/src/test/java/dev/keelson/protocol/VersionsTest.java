@@ -1,7 +1,5 @@
 package dev.keelson.protocol;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import static dev.keelson.protocol.FormatVersion.NEWEST;
 import static dev.keelson.protocol.FormatVersion.V0_1;
 import static dev.keelson.protocol.FormatVersion.V0_2;
@@ -10,6 +8,8 @@ import static dev.keelson.protocol.FormatVersion.V0_5;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
