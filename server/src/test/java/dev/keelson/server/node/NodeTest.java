@@ -96,6 +96,39 @@ class NodeTest {
   }
 
   @Test
+  void aFailedWriteHaltsTheNodeAndARestartFindsAllThatWasDurable() throws Exception {
+    Puppet first = new Puppet(config, clusterVersion);
+    first.order(host -> host.append(new WalRecord.Term(1)));
+    Puppet.await(() -> !first.durable.isEmpty());
+    Path store = config.data().resolve("store");
+    Path away = Files.move(store, config.data().resolve("away"));
+    Checkpoint checkpoint = new Checkpoint(() -> new byte[] {9}, List.of(), _ -> {});
+    first.order(host -> host.checkpoint(checkpoint, _ -> {}));
+    assertHaltsAndRestarts(first, away, store);
+  }
+
+  @Test
+  void aFolderThatCannotBeMeasuredHaltsTheNodeAndARestartFindsAllThatWasDurable() throws Exception {
+    config = Puppet.config(1, Files.createDirectory(folder.resolve("disk")));
+    Puppet first = new Puppet(config, clusterVersion);
+    first.order(host -> host.append(new WalRecord.Term(1)));
+    Puppet.await(() -> !first.durable.isEmpty());
+    Path disk = folder.resolve("disk");
+    assertHaltsAndRestarts(first, Files.move(disk, folder.resolve("away")), disk);
+  }
+
+  private void assertHaltsAndRestarts(Puppet first, Path away, Path home) throws IOException {
+    assertThat(first.node.awaitStop().orElseThrow())
+        .isInstanceOf(IOException.class)
+        .matches(failure -> !Node.needsOperator(failure), "the service starts it again");
+    Files.move(away, home);
+    try (Puppet second = new Puppet(config, clusterVersion)) {
+      assertThat(second.recovered.state()).isNull();
+      assertThat(second.recoveredLog).containsExactly(new WalRecord.Term(1));
+    }
+  }
+
+  @Test
   void theDiskIsFullWhileTheFolderIsPastItsLimit() throws Exception {
     try (Puppet puppet = new Puppet(config.withDiskLimitBytes(2 << 20), clusterVersion)) {
       assertThat(puppet.ask(Host::diskIsFull)).isFalse();
