@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
@@ -56,8 +55,7 @@ final class ReplicaMoves {
     Placement now = editor.placement(shard);
     if (!handover.awaits(now.leaving(), shard)) {
       editor.place(shard, now.withMove(0, 0));
-    } else if (ledger.version().includes(FormatVersion.V0_6)
-        && now.replicasAnd(now.leaving()).stream().anyMatch(nodes::isLostAndSilent)) {
+    } else if (now.replicasAnd(now.leaving()).stream().anyMatch(nodes::isLostAndSilent)) {
       editor.place(shard, now.withMove(0, 0).withDonors(now.formerReplicas()));
     }
   }

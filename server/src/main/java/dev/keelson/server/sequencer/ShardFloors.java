@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
@@ -62,8 +61,7 @@ final class ShardFloors {
   /** Keeps the decisions that a new floor passes while most replicas lack their versions. */
   private void reviewReplayWindow(int shard, long newFloor) {
     Ledger.ShardNotes notes = ledger.shard(shard);
-    if (!ledger.version().includes(FormatVersion.V0_6)
-        || (!notes.hasReplayWindow() && newFloor == notes.floor())) {
+    if (!notes.hasReplayWindow() && newFloor == notes.floor()) {
       return;
     }
     long needed = Math.max(notes.replayThrough(), newFloor);
