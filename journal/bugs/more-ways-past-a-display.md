@@ -12,8 +12,10 @@
 | `merge` took a colleague's revert for no change, after a discarded merge | A plain put was taken to come from the unsaved value, though a later version had been shown | That version is among its bases |
 | A session that had forgotten old displays let a plain put through | An unsaved value was dated by the display's snapshot, when the version beneath it was no longer current | It is dated by that version |
 | A key with an array inside got a new id at each redo | Only a bare array was refused | So is one in a record, a collection or a map |
+| Python's `put(ref, old, new)` dropped an `append` to a list that `replace` had left in both values | The two values were equal there | A shared mutable field that differs from the stored one is refused |
 
-**Not changed.** `resolve` cannot refuse the same change by both sides when it has no base. Refusing every field in which the sides agree would refuse nearly every such call. The function is given null for the base, and the manual now says what that means.
+**Not changed.** In Java only an array can be shared so. A program that changes one inside `from` has misstated its base, as the Javadoc says.
+ `resolve` cannot refuse the same change by both sides when it has no base. Refusing every field in which the sides agree would refuse nearly every such call. The function is given null for the base, and the manual now says what that means.
 
 **Turned down.** Counting an accepted clash as a display, which would delete the flag for "unasked". Discarding the redo or the merge could then not take the acceptance back.
 A first fix noted in memory which writes a redo had accepted. A reopened file lost that, and the model showed the needless clashes.

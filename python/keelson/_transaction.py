@@ -9,11 +9,12 @@ from ._absences import keep_nested_blanks, left_unstored
 from ._binding import codec_of, objects_of
 from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
-from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
+from ._errors import LimitExceededError, NoSuchObjectError, StaleValueError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
 from ._misfits import FORCED_MEND, MEND, Misfit, changed_by_class
 from ._replacement import Original
 from ._run import Run
+from ._sharing import shared_fields
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
 
@@ -204,6 +205,7 @@ class Transaction(View):
         (kind, before), (name, after) = objects.write_object(value), objects.write_object(to)
         if kind != name:
             raise WrongTypeError(f"Cannot change object {ref.id}: a {kind} cannot become a {name}")
+        self._check_not_changed_in_place(ref, value, to)
         stored = self._copy_of(ref).stored
         as_read = self._as_read(ref, after, before)
         self._call("put", object=ref.id, type=name, value=after, asRead=as_read, **{"from": before})
@@ -212,6 +214,20 @@ class Transaction(View):
         except Exception:
             self._call("put", object=ref.id, type=name, value=stored["value"], force=True)
             raise
+
+    def _check_not_changed_in_place(self, ref: Ref[T], value: T, to: T) -> None:
+        shared = shared_fields(value, to)
+        present = self._get_to_replace(ref) if shared else value
+        if type(present) is not type(value):
+            return  # The put refuses that.
+        changed = [name for name in shared if getattr(present, name) != getattr(value, name)]
+        if changed:
+            raise StaleValueError(
+                f"Cannot change object {ref.id}: the old and the new value share {', '.join(changed)}, "
+                "which somebody has changed since, perhaps this program in place. "
+                "Make the new value from copy.deepcopy(old).",
+                changed,
+            )
 
     def modify(self, ref: Ref[T], change: Callable[[T], T], *, force: bool = False) -> T:
         """Replaces an object's value by a function of it, and returns the new value. See `put`."""

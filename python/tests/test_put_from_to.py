@@ -35,6 +35,19 @@ class PutFromToTest(unittest.TestCase):
         self.db.write(lambda tx: tx.put(self.ref, self.first, Span(2, 9)))
         self.assertEqual(self.value(), Span(2, 7))
 
+    def test_a_change_in_place_of_a_shared_list_is_refused(self):
+        tagged = make_dataclass("Tagged", [("name", str), ("tags", list[str])], frozen=True)
+        old = tagged("main", ["a"])
+        ref = self.db.update(lambda tx: tx.create(old))
+        new = replace(old, name="riser")
+        new.tags.append("b")
+        with self.assertRaisesRegex(keelson.StaleValueError, "deepcopy"):
+            self.db.write(lambda tx: tx.put(ref, old, new))
+
+        new.tags.pop()
+        self.db.write(lambda tx: tx.put(ref, old, new))
+        self.assertEqual(self.value(ref), new)
+
     def test_a_stale_field_is_refused_and_the_transaction_goes_on(self):
         def body(tx):
             tx.put(self.ref, Span(2, 9))
