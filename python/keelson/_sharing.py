@@ -1,41 +1,43 @@
-"""Finds the fields in which a change in place would alter two values alike."""
+"""Which decoded values several reads may share."""
 
-import dataclasses
-from collections.abc import Iterator, Mapping
-from typing import Any
+import enum
+from datetime import date, time, timedelta
+from decimal import Decimal
+from functools import cache, cached_property
+from types import MemberDescriptorType, NoneType
+from uuid import UUID
 
+from ._handles import Handle
+from ._values import FrozenDict, UnknownFields
 
-def shared_fields(first: Any, second: Any) -> list[str]:
-    """The fields of two dataclass values that have a mutable object in common."""
-    if not dataclasses.is_dataclass(first) or type(first) is not type(second):
-        return []
-    names = [field.name for field in dataclasses.fields(first)]
-    if first is second and not _is_frozen(first):
-        return names
-    return [
-        name
-        for name in names
-        if not set(_mutable_ids(getattr(first, name))).isdisjoint(
-            _mutable_ids(getattr(second, name))
-        )
-    ]
+_WITHOUT_PARTS = (
+    *(str, int, float, NoneType, Handle, UnknownFields, enum.Enum),
+    *(bytes, Decimal, UUID, date, time, timedelta),
+)
 
 
-def _is_frozen(value: Any) -> bool:
-    return bool(value.__dataclass_params__.frozen)
+def is_immutable(value: object) -> bool:
+    """Looks at the value itself: defaults and constructors can put anything into any field."""
+    if isinstance(value, _WITHOUT_PARTS):
+        return True
+    if isinstance(value, tuple | frozenset):
+        return all(map(is_immutable, value))
+    if isinstance(value, FrozenDict):
+        return all(map(is_immutable, value.values()))
+    cls: type = type(value)
+    slots = _slots_if_frozen(cls)
+    return (
+        slots is not None
+        and all(map(is_immutable, getattr(value, "__dict__", {}).values()))
+        and all(is_immutable(getattr(value, slot, None)) for slot in slots)
+    )
 
 
-def _mutable_ids(value: Any) -> Iterator[int]:
-    parts: list[Any] = []
-    is_mutable = isinstance(value, list | set | dict | bytearray)
-    if dataclasses.is_dataclass(value):
-        is_mutable = not _is_frozen(value)
-        parts = [getattr(value, field.name) for field in dataclasses.fields(value)]
-    elif isinstance(value, Mapping):
-        parts = list(value.values())
-    elif isinstance(value, list | tuple):
-        parts = list(value)
-    if is_mutable:
-        yield id(value)
-    for part in parts:
-        yield from _mutable_ids(part)
+@cache
+def _slots_if_frozen(cls: type) -> list[str] | None:
+    """None unless it is a frozen dataclass, whose instances gain no attributes later."""
+    options = vars(cls).get("__dataclass_params__")
+    members = [member for base in cls.__mro__ for member in vars(base).values()]
+    if not (options and options.frozen) or any(isinstance(m, cached_property) for m in members):
+        return None
+    return [member.__name__ for member in members if isinstance(member, MemberDescriptorType)]

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeVar, cast
 
 from ._absences import keep_nested_blanks, left_unstored
+from ._aliases import shared_fields
 from ._binding import codec_of, objects_of
 from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
@@ -14,7 +15,6 @@ from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, ch
 from ._misfits import FORCED_MEND, MEND, Misfit, changed_by_class
 from ._replacement import Original
 from ._run import Run
-from ._sharing import shared_fields
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
 
@@ -223,7 +223,7 @@ class Transaction(View):
         changed = [name for name in shared if getattr(present, name) != getattr(value, name)]
         if changed:
             raise StaleValueError(
-                f"Cannot change object {ref.id}: the old and the new value share {', '.join(changed)}, "
+                f"Cannot change object {ref.id}: the old and the new value share {changed}, "
                 "which somebody has changed since, perhaps this program in place. "
                 "Make the new value from copy.deepcopy(old).",
                 changed,
