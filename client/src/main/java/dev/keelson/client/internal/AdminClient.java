@@ -15,7 +15,6 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
@@ -382,7 +381,7 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
   }
 
-  /** The names that a rehearsal refuses, also on its original's word. Needs cluster version 0.6. */
+  /** The names that a rehearsal refuses, also on its original's word. */
   public List<String> refusedNames(long database) {
     return call(new Request.Admin.RevokedNames(List.of(database)), Reply.RevokedNames.class)
         .names();
@@ -392,13 +391,6 @@ public final class AdminClient implements Admin {
   public List<String> refusedNames(String address, long database) {
     Reply reply = ask(address, new Request.Admin.RevokedNames(List.of(database)));
     return Caller.expect(reply, Reply.RevokedNames.class).names();
-  }
-
-  /** Whether the cluster's version has {@link #amendSource}. */
-  public boolean canAmendSource() {
-    NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();
-    return !ReleaseNumber.parse(gateway.releases().clusterVersion())
-        .isBefore(ReleaseNumber.parse(FormatVersion.V0_6.release()));
   }
 
   /** See {@link Request.Admin.AmendSource}. */
