@@ -12,10 +12,9 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
-import dev.keelson.protocol.FormatVersion;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
@@ -42,15 +41,11 @@ public final class AdminClient implements Admin {
   private static final int BATCH_BYTES = 8 << 20;
   private static final long CACHE_BYTES = 64 << 20;
 
-  private final Platform platform;
-  private final Hello.Client hello;
   private final Client client;
   private final List<String> addresses;
 
   private AdminClient(ClientOptions options, Platform platform) {
-    this.platform = platform;
     this.addresses = options.addresses();
-    this.hello = new Hello.Client(options.name());
     this.client = new Client(options.withCacheFile(null).withCacheBytes(CACHE_BYTES), platform);
     client.session.openAsOperator();
   }
@@ -123,8 +118,7 @@ public final class AdminClient implements Admin {
   }
 
   private NodeCall askForSessions(String address) {
-    return new NodeCall(
-        platform, hello, address, new Request.Admin.Sessions(), client.timeoutNanos, () -> {});
+    return client.session.dialer.call(address, new Request.Admin.Sessions(), client.timeoutNanos);
   }
 
   @Override
@@ -269,7 +263,7 @@ public final class AdminClient implements Admin {
 
   /** What a site node says of itself. */
   public Reply.SiteReport reportOf(SiteAddress site) {
-    try (var call = new NodeCall(platform, hello, site, client.timeoutNanos)) {
+    try (var call = client.session.dialer.describe(site, client.timeoutNanos)) {
       return Caller.expect(call.reply(), Reply.SiteReport.class);
     }
   }
@@ -387,7 +381,7 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
   }
 
-  /** The names that a rehearsal refuses, also on its original's word. Needs cluster version 0.6. */
+  /** The names that a rehearsal refuses, also on its original's word. */
   public List<String> refusedNames(long database) {
     return call(new Request.Admin.RevokedNames(List.of(database)), Reply.RevokedNames.class)
         .names();
@@ -397,13 +391,6 @@ public final class AdminClient implements Admin {
   public List<String> refusedNames(String address, long database) {
     Reply reply = ask(address, new Request.Admin.RevokedNames(List.of(database)));
     return Caller.expect(reply, Reply.RevokedNames.class).names();
-  }
-
-  /** Whether the cluster's version has {@link #amendSource}. */
-  public boolean canAmendSource() {
-    NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();
-    return !ReleaseNumber.parse(gateway.releases().clusterVersion())
-        .isBefore(ReleaseNumber.parse(FormatVersion.V0_6.release()));
   }
 
   /** See {@link Request.Admin.AmendSource}. */
@@ -461,7 +448,7 @@ public final class AdminClient implements Admin {
   }
 
   private Reply ask(String address, Request.Admin.Local request, Runnable onNode) {
-    try (var call = new NodeCall(platform, hello, address, request, client.timeoutNanos, onNode)) {
+    try (var call = client.session.dialer.call(address, request, client.timeoutNanos, onNode)) {
       return call.reply();
     }
   }
