@@ -8,6 +8,8 @@ import static dev.keelson.protocol.FormatVersion.V0_5;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,14 @@ public class VersionsTest {
     assertThatThrownBy(() -> new Offer(later, later).clientVersionWith(Offer.ALL))
         .hasMessageContaining("Upgrade the other side");
     assertThat(Offer.of(Wire.preamble(new Offer(wider, later)))).isEqualTo(new Offer(wider, later));
+  }
+
+  @Test
+  void aNodeOfThePreviousReleaseThatKnowsNoClusterYetIsWorthTryingAgain() {
+    byte[] preamble = Wire.preamble(new Offer(new Offer.Range(7, 7), new Offer.Range(7, 8)));
+    assertThatThrownBy(() -> Wire.readNodesPreamble(new ByteArrayInputStream(preamble)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Upgrade the other side");
   }
 
   @Test
