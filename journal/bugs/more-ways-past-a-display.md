@@ -5,7 +5,7 @@
 | find | cause | fix |
 |---|---|---|
 | A redraw of one's own value let a redo pass over the colleague's | The display noted the version beneath the edit as shown | It notes it as given. The model of sessions had the same mistake, so its random runs passed |
-| A checked put in a save's body, or in an edit that was redone for another object, hid a change from a later `modify` or deletion | "The user was asked" was inferred: from any redo, and from an object that no edit wrote | A redo that keeps an unseen change does not count as asked, and nor does an object that no edit wrote |
+| A checked put in a save's body, or in an edit that was redone for another object, hid a change from a later `modify` or deletion | "The user was asked" was inferred: from any redo, and from an object that no edit wrote | A redo that keeps an unseen change does not count as asked, and nor does an object that no edit wrote. The first fix missed a save by a copy of the file, which the tester showed |
 | A session file without edits forgot its displays at a restore, and even those made after it | It cleared them at its next edit | It follows the restore at its next call, by the code that sessions in memory use |
 | A cancelled or refused `resolve` did not count as a display | The note came after the function returned | `finally` |
 | `merge` ended the clash of a later edit's nested read | It looked only at edits before the first write | It looks at all that do not write the object |

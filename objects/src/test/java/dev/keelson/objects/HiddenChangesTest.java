@@ -7,6 +7,10 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.testkit.TestDatabase;
 import java.lang.reflect.Field;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -31,7 +35,7 @@ class HiddenChangesTest {
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
   final Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe("main", 65)));
   final Ref<Pipe> other = bob.update(tx -> tx.create(new Pipe("other", 1)));
-  final ObjectEditingSession session = ann.edit();
+  ObjectEditingSession session = ann.edit();
 
   @Test
   void aRedrawOfOnesOwnValueDoesNotShowTheColleagues() {
@@ -55,6 +59,20 @@ class HiddenChangesTest {
   void aCheckedPutInTheBodyOfASaveShowsNothing() {
     Pipe dialog = displayBeforeColleagueWidens();
     session.save(tx -> tx.put(pipe, dialog, dialog.withName("riser")));
+    setBore();
+    assertSaveClashes();
+  }
+
+  @Test
+  void aCheckedPutThatACopyOfTheFileSavedShowsNothing(@TempDir Path folder) throws IOException {
+    session = ann.edit(folder.resolve("work"));
+    Pipe dialog = displayBeforeColleagueWidens();
+    Edit name = session.write("name", tx -> tx.put(pipe, dialog, dialog.withName("riser")));
+    try (var copy = bob.edit(Files.copy(folder.resolve("work"), folder.resolve("copy")))) {
+      copy.save();
+    }
+    assertThat(session.clashes()).isNotEmpty();
+    session.discard(name);
     setBore();
     assertSaveClashes();
   }
