@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -158,6 +159,21 @@ class MemorySessionRestoreTest extends RestoreFixture {
     assertThat(session.clashes()).isEmpty();
     session.write("widen", tx -> tx.put(main, new Pipe(40)));
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session keeps no values of its displays, so it cannot compare them",
+      withExceptions = ConflictException.class)
+  void aPlainPutOfAnObjectThatNobodyChangedIsSavedAfterARestore() {
+    session.read(view -> view.get(main));
+    replace(original, backup(original));
+    assertThat(bore(main)).isOne();
+
+    Pipe shown = session.read(view -> view.get(main));
+    session.write("widen", tx -> tx.put(main, new Pipe(shown.bore + 5)));
+    session.save();
+    assertThat(bore(main)).isEqualTo(6);
   }
 
   @Test

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a display of a colleague's change, or an answer to its clash, lets an edit replace it. */
 class HiddenChangesTest {
@@ -176,6 +181,26 @@ class HiddenChangesTest {
 
   private Pipe display() {
     return session.read(view -> view.get(pipe));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The copy's save counts as shown, with the colleague's change that is in it",
+      withExceptions = AssertionError.class)
+  void aCheckedPutThatACopyOfTheFileSavedShowsNothing(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("work");
+    try (var original = ann.edit(file)) {
+      Pipe dialog = original.read(view -> view.get(pipe));
+      colleagueChanges(pipe, old -> old.withBore(200));
+      original.write("rename", tx -> tx.put(pipe, dialog, dialog.withName("riser")));
+      try (var copy = ann.edit(Files.copy(file, folder.resolve("copy")))) {
+        copy.save();
+      }
+      original.discard(original.clashes().getFirst().edit());
+
+      original.write("set", tx -> tx.modify(pipe, old -> old.withBore(110)));
+      assertThatThrownBy(original::save).isInstanceOf(ConflictException.class);
+    }
   }
 
   private Pipe displayBeforeColleagueWidens() {
