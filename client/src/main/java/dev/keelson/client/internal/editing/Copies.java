@@ -53,7 +53,8 @@ final class Copies {
               for (RecordedEdit edit : log.edits()) {
                 if (dropped.contains(edit)) {
                   saved.addSaved(edit);
-                  SavedWork.countAsShown(edit, state.log, view, state.shownVersions, state.shownEntries);
+                  SavedWork.countAsShown(
+                      edit, state.log, view, state.shownVersions, state.shownEntries);
                   affected.add(edit);
                 } else if (affected.support(edit)) {
                   kept.add(saved.revise(edit, view));

@@ -49,13 +49,15 @@ public final class SavedWork {
 
   /**
    * A saved edit's changes are no news to the display, as after the session's own save. An object
-   * that has another value by now counts as changed since, and so does one in which the edit kept a change that nobody has seen.
+   * that has another value by now counts as changed since, and so does one in which the edit kept a
+   * change that nobody has seen.
    */
   public static void countAsShown(
       RecordedEdit saved, EditLog log, View present, ShownVersions objects, ShownEntries entries) {
     long savedAt = present.version(saved.evidence.seal());
     for (long id : saved.written()) {
-      if (objects.of(id).isPresent() && (objects.hasShown(id, saved.versionReplaced(id)) || !log.objects.isUnasked(id))) {
+      if (objects.of(id).isPresent()
+          && (objects.hasShown(id, saved.versionReplaced(id)) || !log.objects.isUnasked(id))) {
         long version = Rebase.read(present, id, Evidences.digest(saved.value(id))).version();
         if (version == EditRevision.STALE) {
           objects.onSaved(id, Long.MAX_VALUE, savedAt);
