@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.oracle.InvalidationCheck;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.server.wire.Command;
@@ -47,6 +48,7 @@ public final class Simulation {
   private final Workload workload;
   private final Audit audit;
   private final SyncCheck syncCheck = new SyncCheck();
+  private final InvalidationCheck invalidationCheck = new InvalidationCheck();
 
   private Simulation(World world) {
     this.world = world;
@@ -57,6 +59,7 @@ public final class Simulation {
     audit = new Audit(cluster, oracle, workload);
     cluster.addTap(oracle);
     cluster.addTap(syncCheck);
+    cluster.addTap(invalidationCheck);
     cluster.addTap(new StagingCheck(setup.replication()));
   }
 
@@ -222,6 +225,7 @@ public final class Simulation {
     world.trace().note("nemesis", "rolls every disk back", number);
     oracle.rewind(number);
     syncCheck.onHistoryLost();
+    invalidationCheck.onHistoryLost();
     nemesis.forgetCopies();
     for (Machine machine : cluster.machines()) {
       machine.replaceDisk(
