@@ -1,9 +1,9 @@
 package dev.keelson.simulation;
 
-import dev.keelson.simulation.oracle.InvalidationCheck;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.server.wire.Command;
+import dev.keelson.simulation.oracle.InvalidationCheck;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.StagingCheck;
 import dev.keelson.simulation.oracle.SyncCheck;
