@@ -13,7 +13,7 @@ It then ran its programs against [the fixes](../bugs/more-ways-past-a-display.md
 | 1 | A session file without edits forgot its displays at a restore, and even those made after it. No exception told the program to reopen it | Lost work | Yes |
 | 2 | A redraw of one's own value counted as showing the colleague's, so `redo` passed over a clash that was not in its list | Lost work | Yes |
 | 3 | A `put(ref, from, to)` hid a colleague's change from a later `modify` or deletion, if it was in `save(body)` or was redone for another object | Lost work | Yes |
-| 4 | The same, if a copy of the file saved it | Lost work, rare | **No** |
+| 4 | The same, if a copy of the file saved it | Lost work, rare | At `7c3249d5`. The first fix missed it |
 | 5 | A cancelled or refused `resolve` did not count as a display | Lost work, rare | Yes |
 | 6 | A session that had forgotten old displays let a plain `put` through | Lost work, rare | Yes |
 | 7 | After a discarded merge, `merge` took a colleague's revert for no change | Lost work, contrived | Yes |
@@ -27,6 +27,7 @@ It then ran its programs against [the fixes](../bugs/more-ways-past-a-display.md
 Lesser things:
 
 - The fix of 11 also refuses `replace(old, name=...)` if a colleague has changed a list, or if a list holds a NaN. It cannot see a change in place that equals a colleague's.
+- A colleague's change that was merged in a copy of the file counts as accepted in the original too, whose `modify` then replaces it.
 - Closing an alternative after a restore logs that it is still claimed, though a restored database has no claims.
 - By reading only: Java's `put(ref, from, to)` has find 11 for a shared array, and a key may still hold an array in an `Optional`.
 
@@ -38,6 +39,7 @@ Lesser things:
 | Random displays, writes, redos, merges, discards and saves. Writes set a field | A save replaces a colleague's value only if it was displayed, listed or asked about | 6,917 sessions | 3, finds 3 and 5 |
 | The same, by small changes to the finds' programs | The same | 2,169 sessions before the fixes | 252, finds 2, 3, 5 and 7 |
 | | | 3,197 after them | 0 |
+| Three threads that display, edit and save in one session, after the fixes | No colleague's token is lost, and no display has one of the session's twice | 613 sessions, 2,987 saves | 0 |
 | Merges, redos and resolves after the history had expired | By hand | 39 | 1, find 9 |
 | Sessions through a restore, reopened or not | By hand | 70 before the fixes, and those and 27 more after them | Finds 1, 9 and 13 |
 | A held `Ref` whose shard the backup lacks, after [its fix](../bugs/a-held-ref-outlived-its-id.md) | No save without the clash | 20 | 0, and find 12 |
@@ -63,4 +65,4 @@ The tester expected the last row to fail, since a block's objects are taken to b
 
 ## Not tried
 
-Rule 8. Threads that share a session. Rollbacks, imports and clients of 0.6.0. Offline edits, and a save in doubt through a restore. Random programs in Python, or with restores. Speed.
+Rule 8. Rollbacks, imports and clients of 0.6.0. Offline edits, and a save in doubt through a restore. Random programs in Python, or with restores. Speed.
