@@ -32,7 +32,7 @@ All scripts ran on these at `0f8fce2a`. None of the failures that were traced is
 |---|---|---|---|
 | `ClocksTest.readingsThatWaited...` | 102 | The script | Its pause of 250 ms cost the leader its office. The next one dated by its own clock, which was right within the promise. **Mended:** no other node's campaign is heard. 0 of 50 |
 | `UndatedTimesTest.commitsFollowClocks...` | 109, 117 | The script | The clocks went back by more than a commit took. Times do not follow so small a step, so one was repeated, and was 1 ms ahead. Traced on 109. **Mended:** the clocks make up each step back before the next commit. 0 of 50 |
-| `ClocksTest.theFirstCommitsAfterAFailOver...` | 129, 132, 134 | The script | With round trips of 4 s between nodes, six campaigns took 40 s and the call needed 20 more. The simulation waits a minute for a call whose timeout is five. Traced on 115 of a later commit. **Mended:** the call gets its own timeout. 0 of 50 |
+| `ClocksTest.theFirstCommitsAfterAFailOver...` | 129, 132, 134 | The script | With round trips of 4 s between nodes, six campaigns took 40 s and the call needed 20 more. The simulation waits a minute for a call whose timeout is five. Traced on 115 of a later commit. **Open.** With the call's own timeout it passed on all 50, but that is a raised limit, and was undone |
 | `BulkTest.aBulkCommitThatSlowDisks...` | 8 of the 50 | The script | The client left its gateway after 4 s of stuck disks. The commit was sent once, and `Resolve` told its number, while the script waits for an answer to `Commit`. Traced on 102 and 103. It now counts the requests, and takes either answer. It still fails on 138 and 140, of 61, where the stalls cost the leader its office. On 138 the commit is then sent again. On 140 the script asked for a leader when there was none. It now keeps its gateway: 0 of 80 |
 | `BulkTest.theWritesOfABulkCommitThatLoses...` | 123 | The script | The bulk commit came before its rival. Its gateway's links now stall until the rival has committed: 0 of 100 |
 | `HeatTest.anUpdateReservesAfterTwoLosses...` | 124 | The script | The rival did not commit within the 6 ms that the body slept. The update's link now stalls until it has: 0 of 100 |

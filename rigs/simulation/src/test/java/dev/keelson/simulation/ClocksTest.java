@@ -376,7 +376,7 @@ class ClocksTest {
 
   private static void assertDatesRightly(Scene scene, User writer, long slackMillis) {
     Instant began = now(scene);
-    long number = writer.callForItsTimeout(db -> db.write(tx -> tx.create(new byte[1])));
+    long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
     Instant ended = now(scene);
     assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
         .isBetween(began.minusMillis(slackMillis), ended.plusMillis(slackMillis));

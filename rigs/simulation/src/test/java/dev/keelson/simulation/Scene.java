@@ -40,24 +40,15 @@ final class Scene {
   final class User {
     final Workstation workstation = cluster.addWorkstation();
     private final Database database;
-    private final long timeoutMicros;
 
     private User(Machine gateway, UnaryOperator<ClientOptions> settings) {
       ClientOptions options =
           settings.apply(ClientOptions.of(gateway.address()).withCacheBytes(1 << 22));
-      timeoutMicros = options.timeout().toNanos() / 1000;
       database = workstation.call(() -> Client.connect(options, workstation));
     }
 
     <T> T call(Function<Database, T> task) {
       return workstation.call(() -> task.apply(database));
-    }
-
-    /** Like {@link #call}, for one that may outlast the simulation's usual patience. */
-    <T> T callForItsTimeout(Function<Database, T> task) {
-      return workstation
-          .submit(() -> task.apply(database), timeoutMicros + Cluster.PATIENCE_MICROS)
-          .get();
     }
 
     /** Starts a task on a thread of its own. The result waits for it. */
