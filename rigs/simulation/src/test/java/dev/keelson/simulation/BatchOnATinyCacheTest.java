@@ -12,7 +12,10 @@ import dev.keelson.simulation.world.SiteMachine;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +113,41 @@ final class BatchOnATinyCacheTest {
                   assertThat(tx.getMany(ids).toArray())
                       .isEqualTo(LongStream.of(ids).mapToObj(tx::get).toArray());
                 }));
+  }
+
+  @Test
+  void anUpdatesRerunFetchesWhatTheLastRunReadInOneBatch() {
+    User writer = scene.connect(scene.leader());
+    long[] made =
+        writer.call(
+            db ->
+                db.update(
+                    tx -> LongStream.range(0, 900).map(_ -> tx.createApart(new byte[1])).toArray()));
+    long[] ids = new Random(1).ints(200, 0, made.length).mapToLong(i -> made[i]).toArray();
+    User updater = scene.connect(scene.leader(), options -> options.withCacheBytes(4096));
+    List<Long> waitsAtRuns = new ArrayList<>();
+
+    scene.cluster.moveAway(updater.workstation, ROUND_TRIP);
+    Supplier<Long> waitsAtEnd =
+        updater.start(
+            db -> {
+              db.write(
+                  tx -> {
+                    waitsAtRuns.add(db.stats().fetchWaits());
+                    LongStream.of(ids).forEach(tx::get);
+                    waitsAtRuns.add(db.stats().fetchWaits());
+                    tx.put(ids[1], new byte[3]);
+                  });
+              return db.stats().fetchWaits();
+            });
+    scene.await("the first run", () -> !waitsAtRuns.isEmpty());
+    writer.increment(ids[0]);
+
+    long waits = waitsAtEnd.get();
+
+    assertThat(waitsAtRuns).as("the starts and ends of two runs").hasSize(4);
+    assertThat(waitsAtRuns.get(1)).isGreaterThan(100);
+    assertThat(waits - waitsAtRuns.get(1)).isLessThan(10);
   }
 
   private SiteMachine startSiteNode() {

@@ -12,6 +12,7 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.table.Job;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
 import dev.keelson.protocol.Ids;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -254,16 +256,28 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
     }
   }
 
-  /** Fetches the stale values among these objects, as far as their pages are cached and few. */
+  /**
+   * Fetches what the last attempt read and the cache no longer has: the stale values of a few
+   * pages, and as many evicted objects as the view can hold.
+   */
   void refresh(PageMasks objects) {
     PageMasks cached = new PageMasks();
-    for (int i = 0; i < Math.min(objects.pageCount(), Limits.FETCH_PAGES); i++) {
-      if (cache.page(objects.page(i)) instanceof Page page) {
-        cached.addAt(cached.indexOf(page.id), objects.mask(i) & page.known());
+    LongStream.Builder evicted = LongStream.builder();
+    for (int i = 0; i < objects.pageCount(); i++) {
+      long known = cache.page(objects.page(i)) instanceof Page page ? page.known() : 0;
+      if (known != 0 && i < Limits.FETCH_PAGES) {
+        cached.addAt(cached.indexOf(objects.page(i)), objects.mask(i) & known);
+      }
+      for (long rest = objects.mask(i) & ~known; rest != 0; rest &= rest - 1) {
+        evicted.add(Ids.of(objects.page(i), Long.numberOfTrailingZeros(rest)));
       }
     }
     if (cached.pageCount() > 0) {
       prefetch(cached);
+    }
+    long[] ids = evicted.build().filter(BaseView::isObject).toArray();
+    if (ids.length > 0) {
+      prefetch(ids);
     }
   }
 
