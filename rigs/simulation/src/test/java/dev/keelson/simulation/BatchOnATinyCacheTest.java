@@ -133,6 +133,7 @@ final class BatchOnATinyCacheTest {
             db -> {
               db.write(
                   tx -> {
+                    tx.get(ids[0]);
                     waitsAtRuns.add(db.stats().fetchWaits());
                     LongStream.of(ids).forEach(tx::get);
                     waitsAtRuns.add(db.stats().fetchWaits());
@@ -140,7 +141,7 @@ final class BatchOnATinyCacheTest {
                   });
               return db.stats().fetchWaits();
             });
-    scene.await("the first run", () -> !waitsAtRuns.isEmpty());
+    scene.await("the first read", () -> !waitsAtRuns.isEmpty());
     writer.increment(ids[0]);
 
     long waits = waitsAtEnd.get();
