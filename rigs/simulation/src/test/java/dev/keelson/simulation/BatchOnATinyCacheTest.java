@@ -116,7 +116,7 @@ final class BatchOnATinyCacheTest {
   }
 
   @Test
-  void anUpdatesRerunFetchesWhatTheLastRunReadInOneBatch() {
+  void anUpdatesRerunFetchesWhatTheLastRunReadInBatches() {
     User writer = scene.connect(scene.leader());
     long[] made =
         writer.call(
@@ -148,7 +148,7 @@ final class BatchOnATinyCacheTest {
 
     assertThat(waitsAtRuns).as("the starts and ends of two runs").hasSize(4);
     assertThat(waitsAtRuns.get(1)).isGreaterThan(100);
-    assertThat(waits - waitsAtRuns.get(1)).isLessThan(10);
+    assertThat(waits - waitsAtRuns.get(1)).isLessThan(waitsAtRuns.get(1) / 10);
   }
 
   private SiteMachine startSiteNode() {

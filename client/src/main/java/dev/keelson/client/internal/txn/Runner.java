@@ -265,7 +265,9 @@ public final class Runner {
         } else {
           reserver.onLost(tx);
           noteWinners(tx, lostTo);
-          lastReads = tx.reads;
+          lastReads = new PageMasks();
+          lastReads.addAll(tx.reads);
+          tx.writes.created().toSet().forEach(lastReads::remove);
         }
         if (wasTooLong && reserver.isTooLong() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), TOO_LONG);
