@@ -122,7 +122,8 @@ final class BatchOnATinyCacheTest {
         writer.call(
             db ->
                 db.update(
-                    tx -> LongStream.range(0, 900).map(_ -> tx.createApart(new byte[1])).toArray()));
+                    tx ->
+                        LongStream.range(0, 900).map(_ -> tx.createApart(new byte[1])).toArray()));
     long[] ids = new Random(1).ints(200, 0, made.length).mapToLong(i -> made[i]).toArray();
     User updater = scene.connect(scene.leader(), options -> options.withCacheBytes(4096));
     List<Long> waitsAtRuns = new ArrayList<>();
