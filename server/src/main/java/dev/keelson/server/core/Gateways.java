@@ -6,6 +6,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.Delays;
 import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.GatewayContext;
 import dev.keelson.server.gateway.ToCore;
@@ -60,6 +61,9 @@ final class Gateways implements LedgerView.Listener {
 
   private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, 0, false, true);
   private boolean cutOff;
+
+  /** Of all gateways, since the leader was last told. */
+  private Delays delays = Delays.NONE;
 
   Gateways(
       CoreContext context,
@@ -169,15 +173,16 @@ final class Gateways implements LedgerView.Listener {
     }
   }
 
-  /** Tells the leader how busy this node is, which lets it send more workstations here. */
-  void offerRoom() {
+  /** Tells the leader how busy this node is, so that it can send workstations here or away. */
+  void reportLoad() {
     Topology topology = feed.ledger().topology();
     if (raft.leader() != 0
         && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
       List<WriterLoad> writers =
           links.stream().flatMap(link -> link.report.writers().stream()).toList();
-      context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers));
+      context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers, delays.thread().meanMicros(), delays.meanMicros()));
     }
+    delays = Delays.NONE;
   }
 
   int sessions() {
@@ -281,6 +286,7 @@ final class Gateways implements LedgerView.Listener {
                     : new Reply.Unknown());
         case ToCore.Report latest -> {
           report = latest;
+          delays = delays.plus(latest.delays());
           context.setHoldsWritesBack(
               links.stream().anyMatch(link -> link.report.holdsWritesBack()));
           contention.note(latest.conflicts(), latest.waits());

@@ -2,12 +2,15 @@ package dev.keelson.server.core;
 
 import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.HomeTable;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.LoadReport;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WriterLoad;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +19,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Spreads the workstations over the nodes. Every node that is ready for more reports its load to
- * the leader, which answers with the table of homes. All keep that table, so a new leader revises
- * it instead of moving everybody.
+ * Spreads the workstations over the nodes. Every node that is ready reports its load to the leader,
+ * which answers with the table of homes. A node that is {@linkplain SlowGateways slow}, or not on
+ * the {@link Roster}, is also told where to send its workstations. One node decides all moves, so
+ * no herd forms. The voters keep the table, so a new leader revises it instead of moving everybody.
  */
 final class Homes {
   private static final long PERIOD_MICROS = 2 * LoadReport.PERIOD_MICROS;
@@ -32,38 +36,76 @@ final class Homes {
   /** A node is sent this part of the sessions that it lacks in a period, as a new JVM is slow. */
   private static final double REFILL = 1.0 / 8;
 
-  private record Heard(int node, LoadReport load, long micros) {
-    int sessions() {
-      return load.sessions();
+  /** A slow node sends this part of its sessions away after each report. */
+  private static final double SHED = 1.0 / 4;
+
+  /** A node's last report, and the sessions that it will have after the moves ordered since. */
+  private static final class Heard {
+    final int node;
+    final LoadReport load;
+    final long micros;
+    int sessions;
+
+    Heard(int node, LoadReport load, long micros) {
+      this.node = node;
+      this.load = load;
+      this.micros = micros;
+      this.sessions = load.sessions();
     }
   }
 
   private final AgentContext context;
+  private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Heard> reports = new TreeMap<>();
+  private final Roster roster = new Roster();
+  private final SlowGateways slow = new SlowGateways();
   private HomeTable table = HomeTable.EMPTY;
   private long dueMicros;
 
-  Homes(AgentContext context, LedgerView feed) {
+  /** Whether it has heard from everybody since it began to lead. */
+  private boolean isInformed;
+
+  Homes(AgentContext context, Raft raft, LedgerView feed) {
     this.context = context;
+    this.raft = raft;
     this.feed = feed;
     dueMicros = context.now() + SILENT_MICROS;
   }
 
   void onReport(int from, LoadReport load) {
-    reports.put(from, new Heard(from, load, context.now()));
+    Heard heard = new Heard(from, load, context.now());
+    reports.put(from, heard);
+    if (!isInformed) {
+      return;
+    } else if (!roster.members().contains(from) && Roster.isBounded(feed.ledger().topology())) {
+      move(heard, load.sessions(), Integer.MAX_VALUE);
+      return;
+    }
+    List<LoadReport> all = members().stream().map(member -> member.load).toList();
+    int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
+    if (sessions >= FEW_SESSIONS * all.size()
+        && slow.judge(from, load, all, context.now())) {
+      // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
+      move(heard, (int) Math.ceil(SHED * load.sessions()), Math.ceilDiv(sessions, Math.max(1, serving().size() - Math.ceilDiv(serving().size(), 5))));
+    }
   }
 
-  void onTable(HomeTable told) {
-    table = told;
+  void onTold(PeerMessage.Homes told) {
+    if (!leads()) {
+      table = told.table();
+      roster.adopt(told.roster(), context.now());
+    }
   }
 
   /** A new leader first hears from everybody. It cannot wait longer, with writers of its own. */
-  void tick(boolean leads) {
-    if (!leads) {
+  void tick() {
+    if (!leads()) {
       reports.clear();
+      isInformed = false;
       dueMicros = context.now() + (table.shards().isEmpty() ? SILENT_MICROS : PERIOD_MICROS);
     } else if (context.now() >= dueMicros) {
+      isInformed = true;
       dueMicros = context.now() + PERIOD_MICROS;
       reports.values().removeIf(heard -> heard.micros < context.now() - SILENT_MICROS);
       revise();
@@ -73,34 +115,83 @@ final class Homes {
 
   private void revise() {
     Topology topology = feed.ledger().topology();
-    SortedSet<Integer> homes = new TreeSet<>(reports.keySet());
-    if (Affinity.sparesLeader(topology)) {
-      homes.remove(context.node());
-    }
+    Map<Integer, LoadReport> loads = new TreeMap<>();
+    reports.forEach((node, heard) -> loads.put(node, heard.load));
+    roster.revise(topology, raft.voters(), loads, this::isClosed, context.now());
+    SortedSet<Integer> homes = new TreeSet<>(roster.members());
+    homes.removeIf(node -> isSpared(node) || context.avoids(node));
     List<WriterLoad> writers =
-        reports.values().stream().flatMap(heard -> heard.load.writers().stream()).toList();
+        loads.values().stream().flatMap(load -> load.writers().stream()).toList();
     table = homes.isEmpty() ? table : HomePlanner.revise(table, topology, homes, writers);
   }
 
   /** Sessions without a home refill the emptiest node, such as one that has restarted. */
   private void announce() {
-    double mean = reports.values().stream().mapToInt(Heard::sessions).average().orElse(0);
-    double excess =
-        reports.values().stream().mapToDouble(heard -> Math.max(0, heard.sessions() - mean)).sum();
+    List<Heard> members = members();
+    double mean = members.stream().mapToInt(heard -> heard.sessions).average().orElse(0);
+    double excess = members.stream().mapToDouble(heard -> Math.max(0, heard.sessions - mean)).sum();
     Heard emptiest =
-        reports.values().stream()
-            .filter(heard -> heard.node != context.node())
-            .filter(heard -> mean - heard.sessions() > Math.max(FEW_SESSIONS, mean / 8))
-            .min(Comparator.comparingInt(Heard::sessions))
+        members.stream()
+            .filter(heard -> heard.node != context.node() && !isClosed(heard.node))
+            .filter(heard -> mean - heard.sessions > Math.max(FEW_SESSIONS, mean / 8))
+            .min(Comparator.comparingInt(heard -> heard.sessions))
             .orElse(null);
     for (Heard heard : reports.values()) {
-      if (emptiest == null || heard.sessions() <= mean) {
-        context.send(heard.node, new PeerMessage.Homes(table, 0, 0));
-      } else {
-        double leaving = REFILL * (mean - emptiest.sessions()) * (heard.sessions() - mean) / excess;
-        int permille = (int) Math.ceil(1000 * leaving / heard.sessions());
-        context.send(heard.node, new PeerMessage.Homes(table, emptiest.node, permille));
+      if (emptiest != null && heard.sessions > mean) {
+        double leaving = REFILL * (mean - emptiest.sessions) * (heard.sessions - mean) / excess;
+        tell(heard, emptiest.node, (int) Math.ceil(1000 * leaving / heard.sessions), List.of());
+      } else if (members.contains(heard) || raft.voters().contains(heard.node)) {
+        tell(heard, 0, 0, List.of());
       }
     }
+  }
+
+  /** Sends each of so many sessions to the node that then has the fewest, up to a limit there. */
+  private void move(Heard from, int count, int limit) {
+    List<Heard> refuges =
+        serving().stream()
+            .filter(to -> !isClosed(to.node) && !slow.isLate(to.node))
+            .filter(to -> to.micros > context.now() - PERIOD_MICROS)
+            .toList();
+    List<Integer> moves = new ArrayList<>();
+    while (moves.size() < count && !refuges.isEmpty()) {
+      Heard to = Collections.min(refuges, Comparator.comparingInt(heard -> heard.sessions));
+      if (to.sessions >= limit) {
+        break;
+      }
+      to.sessions++;
+      moves.add(to.node);
+    }
+    if (!moves.isEmpty()) {
+      tell(from, 0, 0, moves);
+    }
+  }
+
+  private void tell(Heard to, int emptiest, int permille, List<Integer> moves) {
+    List<Integer> members = List.copyOf(roster.members());
+    List<Integer> closed = members.stream().filter(this::isClosed).toList();
+    context.send(to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves));
+  }
+
+  private List<Heard> members() {
+    return roster.members().stream().map(reports::get).toList();
+  }
+
+  private List<Heard> serving() {
+    return members().stream().filter(heard -> !isSpared(heard.node)).toList();
+  }
+
+  /** A leader that is spared gets only the hot writers, who are few and need it soon. */
+  private boolean isClosed(int node) {
+    return context.avoids(node)
+        || (slow.isClosed(node, context.now()) && (!isSpared(node) || slow.isLate(node)));
+  }
+
+  private boolean isSpared(int node) {
+    return node == context.node() && Affinity.sparesLeader(feed.ledger().topology());
+  }
+
+  private boolean leads() {
+    return raft.leader() == context.node();
   }
 }

@@ -177,7 +177,7 @@ public final class NodeCore implements NodeLogic {
     digests = new LedgerDigests(context, raft, feed);
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
-    homes = new Homes(context, feed);
+    homes = new Homes(context, raft, feed);
     reachability = new Reachability(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
@@ -218,7 +218,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.LoadReport load -> homes.onReport(from, load);
       case PeerMessage.Homes told -> {
         if (from == raft.leader()) {
-          homes.onTable(told.table());
+          homes.onTold(told);
           gateways.publish(new ToGateway.Received(from, told));
         }
       }
@@ -497,7 +497,7 @@ public final class NodeCore implements NodeLogic {
     localAdmin.tick();
     readmission.tick();
     reachability.tick();
-    homes.tick(isLeader());
+    homes.tick();
     soundings.tick();
     outliers.tick();
     reader.tick();
@@ -505,8 +505,8 @@ public final class NodeCore implements NodeLogic {
     gateways.tick();
     checkpointer.tick();
     proposals.tick();
-    if (offering.isDue(context.now()) && announcedReady && !context.avoids(context.node())) {
-      gateways.offerRoom();
+    if (offering.isDue(context.now()) && announcedReady) {
+      gateways.reportLoad();
     }
     PeerMessage.Fill fill = shards.fill();
     if (reporting.isDue(context.now()) || (fill.isFull() && !reportedFull)) {

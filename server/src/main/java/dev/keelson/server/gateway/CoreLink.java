@@ -6,6 +6,7 @@ import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Waiters;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -16,6 +17,11 @@ final class CoreLink implements LogView {
   private final Waiters awaitingIndex = new Waiters();
   private final Waiters awaitingPresent = new Waiters();
   private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, 0, false, true);
+
+  /** When each of the tickets after {@link #answeredTicket} was sent. */
+  private final LongArrayFIFOQueue sentMicros = new LongArrayFIFOQueue();
+
+  private Delays.Waits waits = Delays.Waits.NONE;
   private long lastTicket;
   private long sentTicket;
   private long answeredTicket;
@@ -83,7 +89,16 @@ final class CoreLink implements LogView {
 
   void onPresent(long ticket) {
     AgentContext.check(ticket <= sentTicket, "the core answers only what it was asked");
-    answeredTicket = Math.max(answeredTicket, ticket);
+    for (; answeredTicket < ticket; answeredTicket++) {
+      waits = waits.plusOneOf(context.now() - sentMicros.dequeueLong());
+    }
+  }
+
+  /** The waits for read indexes since the last call. */
+  Delays.Waits takeWaits() {
+    Delays.Waits taken = waits;
+    waits = Delays.Waits.NONE;
+    return taken;
   }
 
   void runWaiters() {
@@ -95,6 +110,7 @@ final class CoreLink implements LogView {
   void flush() {
     if (lastTicket > sentTicket) {
       sentTicket = lastTicket;
+      sentMicros.enqueue(context.now());
       core.send(new ToCore.AwaitPresent(sentTicket));
     }
   }

@@ -1,17 +1,15 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
-import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /**
  * Sends the workstations to other nodes while this one is slow or about to stop. They go a few at a
@@ -20,10 +18,8 @@ import java.util.function.ToIntFunction;
  */
 final class Evacuation {
   private final AgentContext context;
-  private final CoreLink core;
-  private final LedgerView feed;
   private final Sessions sessions;
-  private final ToIntFunction<Session> shardOf;
+  private final Function<Session, List<Topology.Node>> refugesFor;
   private final IntSet told = new IntOpenHashSet();
 
   /** How far apart workstations are told, or 0 while they may stay. */
@@ -34,16 +30,9 @@ final class Evacuation {
 
   private int turn;
 
-  Evacuation(
-      AgentContext context,
-      CoreLink core,
-      LedgerView feed,
-      Sessions sessions,
-      ToIntFunction<Session> shardOf) {
-    this.shardOf = shardOf;
+  Evacuation(AgentContext context, Sessions sessions, Function<Session, List<Topology.Node>> refugesFor) {
+    this.refugesFor = refugesFor;
     this.context = context;
-    this.core = core;
-    this.feed = feed;
     this.sessions = sessions;
   }
 
@@ -70,7 +59,7 @@ final class Evacuation {
             .limit(due)
             .toList();
     for (Session session : next) {
-      List<Topology.Node> refuges = refugesFor(session);
+      List<Topology.Node> refuges = refugesFor.apply(session);
       if (!refuges.isEmpty()) {
         told.add(session.number);
         context.count(Counter.SESSIONS_EVACUATED);
@@ -78,19 +67,5 @@ final class Evacuation {
         sessions.tell(session, new Reply.Leave(address));
       }
     }
-  }
-
-  /** The sound replicas of the shard that it works in, or else all sound nodes. */
-  private List<Topology.Node> refugesFor(Session session) {
-    Topology topology = feed.ledger().topology();
-    List<Topology.Node> sound =
-        topology.nodes().stream()
-            .filter(node -> !node.draining() && !context.avoids(node.id()))
-            .filter(node -> node.id() != core.leader() || !Affinity.sparesLeader(topology))
-            .toList();
-    int shard = shardOf.applyAsInt(session);
-    List<Topology.Node> near =
-        sound.stream().filter(node -> topology.places(shard, node.id())).toList();
-    return near.isEmpty() ? sound : near;
   }
 }

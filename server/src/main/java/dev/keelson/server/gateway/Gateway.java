@@ -88,6 +88,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Ticker ticker = new Ticker();
   private final Period reporting = new Period(REPORT_MICROS);
 
+  // Since the last report.
+  private Delays.Waits threadWaits = Delays.Waits.NONE;
+  private Delays.Waits admissionWaits = Delays.Waits.NONE;
+
   /** The writes of the decisions that are left in the batch that is being applied. */
   private Iterator<List<Write>> batchWrites = Collections.emptyIterator();
 
@@ -108,9 +112,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
     this.affinity = new Affinity(context, core, feed, writers::all);
-    this.evacuation =
-        new Evacuation(
-            context, core, feed, sessions, session -> affinity.shardOf(writers.of(session)));
+    this.evacuation = new Evacuation(context, sessions, session -> affinity.refugesFor(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
@@ -234,9 +236,13 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   /** What the node's status shows of this gateway. */
   public ToCore.Report takeReport() {
+    Delays delays = new Delays(threadWaits, admissionWaits, core.takeWaits());
+    threadWaits = Delays.Waits.NONE;
+    admissionWaits = Delays.Waits.NONE;
     return new ToCore.Report(
         sessions.all().size(),
         affinity.loads(),
+        delays,
         gauges(),
         commits.takeConflicts(),
         commits.areHeldBack(),
@@ -255,7 +261,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.LeaseStamp(Reply.Stamp stamp) -> heartbeats.onStamp(stamp);
-      case PeerMessage.Homes homes -> affinity.onHomes(homes);
+      case PeerMessage.Homes homes -> affinity.onHomes(homes, context.agent);
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
   }
@@ -289,6 +295,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   }
 
   private void tick() {
+    threadWaits = threadWaits.plusOneOf(ticker.lastWaitMicros());
     reader.tick();
     long now = context.now();
     sessions.tick();
@@ -441,8 +448,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Follow _ when session.open -> siteFeeds.follow(session, call);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
-      case Request.Sync sync when session.open ->
-          admission.admit(writers.of(session), call, () -> sync(session, call, sync));
+      case Request.Sync sync when session.open -> admit(session, call, sync);
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Pin pin when session.open -> {
@@ -573,6 +579,17 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private void refresh(Session session, long call, Request.Refresh request) {
     context.count(Counter.REFRESHES);
     sessions.answer(session, call, new Reply.Refreshed(values.newerThan(request.wanted())));
+  }
+
+  private void admit(Session session, long call, Request.Sync request) {
+    long arrivedMicros = context.now();
+    admission.admit(
+        writers.of(session),
+        call,
+        () -> {
+          admissionWaits = admissionWaits.plusOneOf(context.now() - arrivedMicros);
+          sync(session, call, request);
+        });
   }
 
   private void sync(Session session, long call, Request.Sync request) {

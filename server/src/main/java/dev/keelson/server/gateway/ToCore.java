@@ -60,6 +60,7 @@ public sealed interface ToCore {
   record Report(
       int sessions,
       List<WriterLoad> writers,
+      Delays delays,
       List<NodeStatus.Measure> gauges,
       long[] conflicts,
       boolean holdsWritesBack,

@@ -114,6 +114,12 @@ public final class GatewayLimits {
   /** Short enough that an object which has gone quiet is soon treated like any other. */
   public static final long HOT_PERIOD_MICROS = 500_000;
 
+  /**
+   * In a larger cluster, replicas report staged writes only to their gateway, which then asks the
+   * sequencer. That costs a hop, but so many replicas have nothing to batch, and would flood it.
+   */
+  public static final int MAX_NODES_TO_ASK_AHEAD = 24;
+
   private GatewayLimits() {}
 
   /**

@@ -42,7 +42,11 @@ final class Judge {
   /** A node that uses this much of its CPU is late because it is busy, and may soon not be. */
   private static final long BUSY_PERCENT = 50;
 
+  /** One that is late and gets less than this is robbed of the rest, as by its host. */
+  private static final long FULL_PERCENT = 85;
+
   private static final long BUSY_EVIDENCE_MICROS = 5_000_000;
+  private static final long ROBBED_EVIDENCE_MICROS = 1_500_000;
 
   /**
    * A node that moves this much, which fills a gigabit link, queues behind its own traffic, on the
@@ -125,7 +129,7 @@ final class Judge {
     }
     Outlier symptom = null;
     if (!peers.isEmpty()) {
-      symptom = symptom(own, peers, now);
+      symptom = symptom(own, peers, leading, now);
       long unrest = EVIDENCE_PER_STALL * (typical(peers, Vitals::stallMicros) - CALM_STALL_MICROS);
       unrestUntilMicros = Math.max(unrestUntilMicros, now + Math.min(unrest, BUSY_EVIDENCE_MICROS));
     }
@@ -150,14 +154,17 @@ final class Judge {
   }
 
   /** A lack of CPU comes first, since it makes everything else look slow too. */
-  private @Nullable Outlier symptom(Vitals own, List<Vitals> peers, long now) {
-    boolean sharesLoad =
-        own.cpuPercent() >= BUSY_PERCENT
-            && own.cpuPercent() < FACTOR * typical(peers, Vitals::cpuPercent);
+  private @Nullable Outlier symptom(Vitals own, List<Vitals> peers, boolean leading, long now) {
     long stall = own.stallMicros();
+    // Its work would fill whichever node took it over, and a full thread makes all else look slow.
+    boolean isOverworked =
+        own.cpuPercent() >= FULL_PERCENT
+            && stall > STALL_MARGIN_MICROS
+            && (leading || own.cpuPercent() < FACTOR * typical(peers, Vitals::cpuPercent));
     Outlier found =
-        sharesLoad ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
-    if (found != null || (movesBulk(own, now) && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
+        isOverworked ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
+    boolean queuesBehindItself = isOverworked || movesBulk(own, now);
+    if (found != null || (queuesBehindItself && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
       return found;
     }
     found =
@@ -203,8 +210,12 @@ final class Judge {
         };
     micros = Math.max(micros, unrestUntilMicros - now);
     boolean young = onsetMicros < startMicros + WARM_UP_MICROS;
-    if ((own.cpuPercent() >= BUSY_PERCENT || now < drainedMicros)
-        && (reason == Reason.CPU || (young && (reason == Reason.FEED || reason == Reason.LOSS)))) {
+    boolean isBusy = own.cpuPercent() >= BUSY_PERCENT || now < drainedMicros;
+    if (reason == Reason.CPU && isBusy) {
+      // A follower first loses some workstations, which may be enough.
+      boolean mayPass = !leading || young || now < drainedMicros || own.cpuPercent() >= FULL_PERCENT;
+      micros = Math.max(micros, mayPass ? BUSY_EVIDENCE_MICROS : ROBBED_EVIDENCE_MICROS);
+    } else if (isBusy && young && (reason == Reason.FEED || reason == Reason.LOSS)) {
       micros = BUSY_EVIDENCE_MICROS;
     }
     boolean followsRole =

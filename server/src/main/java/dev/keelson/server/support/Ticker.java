@@ -14,6 +14,7 @@ public final class Ticker {
   private long ticks;
   private long lagMicros;
   private long lostMicros;
+  private long lastWaitMicros;
 
   /** Whether a tick is due. If so, it counts as run. */
   public boolean isDue(long now) {
@@ -27,6 +28,7 @@ public final class Ticker {
 
   /** Counts a tick that has waited this long. */
   public void onTick(long waitedMicros) {
+    lastWaitMicros = waitedMicros;
     lostMicros += Math.max(0, waitedMicros - AgentContext.TICK_MICROS);
     lateMicros[(int) (ticks++ % SAMPLES)] = waitedMicros;
     long[] sorted = lateMicros.clone();
@@ -37,6 +39,10 @@ public final class Ticker {
   /** The total time by which ticks were over a period late. The agent heard nobody in it. */
   public long lostMicros() {
     return lostMicros;
+  }
+
+  public long lastWaitMicros() {
+    return lastWaitMicros;
   }
 
   public long nextMicros() {

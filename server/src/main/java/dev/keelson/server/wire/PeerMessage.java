@@ -400,9 +400,14 @@ public sealed interface PeerMessage {
   @Tag(111)
   record Digest(long identity, long epoch, long millis, long checksum) implements PeerMessage {}
 
-  /** Tells the leader what a node's gateways serve. Only a node that is ready for more says. */
+  /**
+   * Tells the leader what a node's gateways serve. Only a node that is ready says.
+   *
+   * @param lagMicros the mean wait for their threads since the last report
+   * @param delayMicros the mean wait for a read index, with that and admission, or 0 if none came
+   */
   @Tag(15)
-  record LoadReport(int sessions, List<WriterLoad> writers) implements PeerMessage {
+  record LoadReport(int sessions, List<WriterLoad> writers, @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros, @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros) implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }
 
@@ -412,9 +417,12 @@ public sealed interface PeerMessage {
    * @param emptiest a node that has too few, or 0
    * @param permille how many of its sessions the receiver should refer there, from those that have
    *     no home
+   * @param roster the nodes that should serve workstations. If it is empty, any may
+   * @param closed those of them that are slow, and take no more for now
+   * @param moves for each session that the receiver should send away at once, the node to go to
    */
   @Tag(16)
-  record Homes(HomeTable table, int emptiest, int permille) implements PeerMessage {}
+  record Homes(HomeTable table, int emptiest, int permille, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> roster, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> closed, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves) implements PeerMessage {}
 
   /**
    * One replica: whether it has caught up, and up to what number it has checkpointed.

@@ -13,6 +13,7 @@ class JudgeTest {
 
   private final Judge judge = new Judge(1, 0);
   private long now;
+  private boolean leading;
 
   @Test
   void aMomentOfSlownessConvictsNobody() {
@@ -41,6 +42,22 @@ class JudgeTest {
     assertThat(judge.diagnosis()).isNull();
     review(2_000, stalling(90_000, 95), SOUND, SOUND);
     assertThat(judge.diagnosis()).isEqualTo(new Outlier(1, Outlier.Reason.CPU, 90_000, 500));
+  }
+
+  @Test
+  void aLeaderThatIsFullOfItsOwnWorkIsNotSlowAmongIdlePeers() {
+    leading = true;
+    review(600_000, new Vitals(60_000, 0, 27_000, 99, 0, 103_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNull();
+  }
+
+  @Test
+  void aBusyLeaderThatIsRobbedOfItsCpuIsConvictedInTwoSeconds() {
+    leading = true;
+    Vitals busy = stalling(2_000, 66);
+    review(30_000, busy, busy, busy);
+    review(2_000, stalling(90_000, 66), busy, busy);
+    assertThat(judge.diagnosis()).isNotNull();
   }
 
   @Test
@@ -124,7 +141,7 @@ class JudgeTest {
 
   private void review(long millis, Vitals own, Vitals... peers) {
     for (long end = now + 1000 * millis; now < end; now += Prober.PULSE_MICROS) {
-      judge.review(own, List.of(peers), false, now);
+      judge.review(own, List.of(peers), leading, now);
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.server.wire.Vitals;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's work waits 45 times as long as its five peers', although it uses no more CPU. */
 class StolenCpuTest {
@@ -15,7 +14,6 @@ class StolenCpuTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void itIsNamedInABusyCluster() {
     assertThat(isNamedAfterAMinute(66)).isTrue();
   }

@@ -13,7 +13,10 @@ import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WriterLoad;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +26,8 @@ import java.util.function.Supplier;
  * <p>A workstation that mostly changes hot objects is referred to the leader instead. Such changes
  * go one after another, and there each takes four hops instead of six.
  *
- * <p>Where every node is a replica of everything, no writer is referred.
+ * <p>Where every node is a replica of everything, no writer is referred for those reasons.
+ * But the leader may order workstations away from any node, and close a slow one to referrals.
  */
 public final class Affinity {
   /** A session's score rises with each change of a hot object, and falls with any other commit. */
@@ -74,6 +78,8 @@ public final class Affinity {
   private List<WriterLoad> loads = List.of();
   private HomeTable table = HomeTable.EMPTY;
   private long tableEndMicros = Long.MIN_VALUE;
+  private List<Integer> roster = List.of();
+  private List<Integer> closed = List.of();
   private int referredToLeader;
 
   public Affinity(
@@ -103,16 +109,37 @@ public final class Affinity {
     return loads;
   }
 
-  /** The shard that the session mostly writes, or -1. */
-  public int shardOf(Writer writer) {
-    return writer.affinity.writes.load(context.now()) instanceof WriterLoad load
-        ? Ids.shardOfPage(load.page())
-        : -1;
+  /** The nodes that a session may be sent to: those with the shard that it writes, or else all. */
+  public List<Topology.Node> refugesFor(Writer writer) {
+    Topology topology = feed.ledger().topology();
+    List<Topology.Node> sound =
+        topology.nodes().stream()
+            .filter(node -> !node.draining() && !context.avoids(node.id()))
+            .filter(node -> node.id() != log.leader() || !sparesLeader(topology))
+            .toList();
+    List<Topology.Node> open =
+        preferring(sound, node -> roster.contains(node.id()) && !closed.contains(node.id()));
+    // The replicas of a large cluster's shard seldom serve, and the one that does would get all.
+    return open.size() == sound.size()
+            && writer.affinity.writes.load(context.now()) instanceof WriterLoad load
+        ? preferring(open, node -> topology.places(Ids.shardOfPage(load.page()), node.id()))
+        : open;
   }
 
-  public void onHomes(PeerMessage.Homes homes) {
+  private static List<Topology.Node> preferring(
+      List<Topology.Node> nodes, Predicate<Topology.Node> isBetter) {
+    return nodes.stream().anyMatch(isBetter) ? nodes.stream().filter(isBetter).toList() : nodes;
+  }
+
+  /** The node's gateways share the moves. This one is numbered from 1. */
+  public void onHomes(PeerMessage.Homes homes, int gateway) {
     table = homes.table();
     tableEndMicros = context.now() + TABLE_LIFE_MICROS;
+    roster = homes.roster();
+    closed = homes.closed();
+    if (!homes.moves().isEmpty()) {
+      move(homes.moves(), gateway);
+    }
     if (homes.emptiest() != 0) {
       List<Writer> all = writers.get();
       all.stream()
@@ -148,6 +175,23 @@ public final class Affinity {
     }
   }
 
+  /** The hot writers go last, since they are quickest at the leader. */
+  private void move(List<Integer> moves, int gateway) {
+    int gateways = context.tuning().gateways();
+    boolean serves = roster.contains(context.node());
+    List<Writer> leaving =
+        writers.get().stream()
+            .filter(writer -> isReferable(writer) && (serves || !staysAtLeader(writer)))
+            .sorted(Comparator.comparing(this::staysAtLeader))
+            .limit(serves ? Math.ceilDiv(moves.size(), gateways) : Long.MAX_VALUE)
+            .toList();
+    for (int i = 0; i < leaving.size(); i++) {
+      int to = moves.get((i * gateways + gateway) % moves.size());
+      // A referral waits for a moment without calls, which a slow gateway's workstations never have.
+      tell(leaving.get(i), to, serves ? Reply.Leave::new : at -> new Reply.Redirect(at, true));
+    }
+  }
+
   private boolean isReferable(Writer writer) {
     return context.now() >= writer.affinity.referableMicros;
   }
@@ -172,23 +216,27 @@ public final class Affinity {
     if (hotWritersPeriod.isDue(context.now())) {
       referredToLeader = 0;
     }
-    int gateways = feed.ledger().topology().nodes().size() * context.tuning().gateways();
-    if (referredToLeader <= MAX_HOT_WRITERS / gateways) {
+    int nodes = roster.isEmpty() ? feed.ledger().topology().nodes().size() : roster.size();
+    if (referredToLeader <= MAX_HOT_WRITERS / (nodes * context.tuning().gateways())) {
       refer(writer, log.leader(), true);
       referredToLeader += isReferable(writer) ? 0 : 1;
     }
   }
 
   private void refer(Writer writer, int to, boolean isUrgent) {
+    tell(writer, to, address -> new Reply.Redirect(address, isUrgent));
+  }
+
+  private void tell(Writer writer, int to, Function<String, Reply> advice) {
     feed.ledger()
         .topology()
         .node(to)
-        .filter(node -> !node.draining() && !context.avoids(to))
+        .filter(node -> !node.draining() && !context.avoids(to) && !closed.contains(to))
         .ifPresent(
             node -> {
               writer.affinity.referableMicros = context.now() + REPEAT_MICROS;
               context.count(Counter.SESSIONS_REFERRED);
-              writer.tell(new Reply.Redirect(node.address(), isUrgent));
+              writer.tell(advice.apply(node.address()));
             });
   }
 }

@@ -234,6 +234,7 @@ final class Commit {
   /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
   private boolean mayAskAhead() {
     boolean may = log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    may &= path.feed().ledger().topology().nodes().size() <= GatewayLimits.MAX_NODES_TO_ASK_AHEAD;
     for (Part part : parts) {
       may &= part.isLikelyDurableSoon();
     }

@@ -1,0 +1,138 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Program;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which nodes serve the workstations, when one is slow or there are many. */
+final class ChoiceOfGatewayTest {
+  private static final int WORKSTATIONS = 72;
+
+  private Scene scene;
+  private List<User> users;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void workstationsLeaveANodeThatLosesAThirdOfItsTimeAndKeepTheirCaches(int nodes) {
+    startReading(nodes);
+    Machine slow = busiestFollower();
+    long before = slow.measure("sessions");
+    long misses = misses();
+
+    stealFrom(slow.program(), 20 * SECONDS);
+    scene.world.run(5 * SECONDS);
+
+    assertThat(slow.measure("sessions")).isLessThan(before / 3);
+    assertThat(scene.total("sessions_opened")).isLessThanOrEqualTo(2 * WORKSTATIONS);
+    assertThat(misses()).isEqualTo(misses);
+  }
+
+  @Test
+  void aNodeThatIsQuickAgainGetsWorkstationsBack() {
+    startReading(3);
+    Machine slow = busiestFollower();
+    stealFrom(slow.program(), 6 * SECONDS);
+    scene.world.run(6 * SECONDS);
+    assertThat(slow.measure("sessions")).isLessThan(8);
+
+    scene.await("its share", () -> slow.measure("sessions") >= 14);
+  }
+
+  @Test
+  void nobodyMovesWhileAllNodesAreAsSlow() {
+    startReading(5);
+    long opened = scene.total("sessions_opened");
+
+    scene.cluster.machines().forEach(node -> node.setEventCost(300, 300));
+    scene.world.run(10 * SECONDS);
+
+    assertThat(scene.total("sessions_opened")).isEqualTo(opened);
+  }
+
+  @Test
+  void aLargeClusterServesFromAFewNodesThatDoNotVote() {
+    startReading(30);
+
+    assertThat(gateways()).hasSize(7).noneMatch(this::votes);
+  }
+
+  @Test
+  void aLargeClusterReplacesAGatewayThatDies() {
+    startReading(20);
+
+    busiestFollower().crash();
+    scene.world.run(20 * SECONDS);
+
+    assertThat(gateways()).hasSizeBetween(6, 7).noneMatch(this::votes);
+    assertThat(scene.total("sessions")).isEqualTo(WORKSTATIONS);
+  }
+
+  @Test
+  void aNewLeaderOfALargeClusterMovesNobody() {
+    startReading(20);
+    long opened = scene.total("sessions_opened") - scene.leader().measure("sessions_opened");
+
+    scene.leader().stopInOrder(() -> {});
+    scene.world.run(10 * SECONDS);
+
+    assertThat(scene.total("sessions_opened")).isEqualTo(opened);
+  }
+
+  private void startReading(int nodes) {
+    scene = new Scene(nodes, 1 << 12);
+    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> scene.connectAnywhere()).toList();
+    long id = users.getFirst().create(1)[0];
+    for (User user : users) {
+      var _ =
+          user.start(
+              db -> {
+                while (true) {
+                  db.read(view -> view.get(id));
+                  user.workstation.sleep(scene.world.spread(50 * MILLIS, 300 * MILLIS));
+                }
+              });
+    }
+    scene.world.run(8 * SECONDS);
+  }
+
+  /** Stops it for a third of the time, in bursts. */
+  private void stealFrom(Program program, long micros) {
+    long burst = scene.world.random().nextLong(5 * MILLIS, 18 * MILLIS);
+    if (micros > 0) {
+      program.freeze();
+      scene.world.after(burst, program::thaw);
+      scene.world.after(3 * burst, () -> stealFrom(program, micros - 3 * burst));
+    }
+  }
+
+  private long misses() {
+    return users.stream().mapToLong(user -> user.call(db -> db.stats().misses())).sum();
+  }
+
+  private Machine busiestFollower() {
+    return scene.followers().stream()
+        .max(Comparator.comparingLong(node -> node.measure("sessions")))
+        .orElseThrow();
+  }
+
+  private List<Machine> gateways() {
+    return scene.cluster.running().stream().filter(node -> node.measure("sessions") > 0).toList();
+  }
+
+  private boolean votes(Machine node) {
+    return scene.leader().status().members().stream()
+        .filter(NodeStatus.Member::voter)
+        .anyMatch(voter -> voter.node() == node.id());
+  }
+}
