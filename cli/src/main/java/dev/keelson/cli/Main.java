@@ -24,7 +24,10 @@ import dev.keelson.cli.commands.data.ImportCommand;
 import dev.keelson.cli.commands.data.LogCommand;
 import dev.keelson.cli.commands.data.PinsCommand;
 import dev.keelson.cli.commands.data.ResolveCommand;
+import dev.keelson.cli.commands.data.QueryCommand;
+import dev.keelson.cli.commands.data.RevertCommand;
 import dev.keelson.cli.commands.data.RootsCommand;
+import dev.keelson.cli.commands.data.UpdateCommand;
 import dev.keelson.cli.commands.data.UndoCommand;
 import dev.keelson.cli.commands.recovery.BackupCommand;
 import dev.keelson.cli.commands.recovery.OpenCommand;
@@ -88,8 +91,11 @@ import picocli.CommandLine.ScopeType;
       PromoteCommand.class,
       RootsCommand.class,
       GetCommand.class,
+      QueryCommand.class,
+      UpdateCommand.class,
       LogCommand.class,
       UndoCommand.class,
+      RevertCommand.class,
       BaselineCommand.class,
       DiffCommand.class,
       PinsCommand.class,

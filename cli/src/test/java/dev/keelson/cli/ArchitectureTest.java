@@ -104,6 +104,7 @@ class ArchitectureTest {
     "backup, deploy",
     "console, health backup",
     "transfer, deploy console",
+    "tables, console transfer",
     "local, deploy console",
   })
   void commandsAreAboveTheRestOfTheCli(String part, String below) {

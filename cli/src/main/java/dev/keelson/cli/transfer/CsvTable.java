@@ -3,6 +3,8 @@ package dev.keelson.cli.transfer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
@@ -14,69 +16,25 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Writes the objects of one type as CSV that is safe to open in a spreadsheet. */
+/** Writes the objects of one type as CSV. */
 final class CsvTable {
-  /** Excel's limit. It also bounds the memory that the names take. */
-  private static final int MAX_COLUMNS = 16_384;
-
-  /** Without it, Excel does not take the file for UTF-8. */
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
-
-  private static final CsvFactory CSV =
-      CsvFactory.builder()
-          .enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
-          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
-          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
-          .build();
-
-  /** Matches the start of text that a spreadsheet would take for something else. */
-  private static final Pattern NEEDS_APOSTROPHE =
-      Pattern.compile(
-          String.join(
-              "|",
-              // An apostrophe too, so that a first one is always ours.
-              "['\\t\\r\\n]",
-              // A formula or an error, also after blanks or in full-width signs.
-              "[\\p{Z}\\p{C}]*+[-=+@#\\uFF1D\\uFF0B\\uFF0D\\uFF20]",
-              "\\s*+(?:true|false)\\s*+\\z"),
-          Pattern.CASE_INSENSITIVE);
-
-  /**
-   * Where the list separator is a semicolon, as in much of Europe, a spreadsheet ignores our
-   * quotes. It then starts a cell after each of these, and this matches those before a formula.
-   */
-  private static final Pattern BREAK_BEFORE_FORMULA =
-      Pattern.compile(
-          "[;\\t\\r\\n](?='|[\\p{Z}\\p{C}\"&&[^\\t\\r\\n]]*+[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
-
   private CsvTable() {}
 
   /** Reads the objects twice, first for the columns. Returns the number of rows. */
   static long write(SelectedObjects objects, Writer text) throws IOException {
     Set<String> fields = fieldsOf(objects);
-    text.write(BYTE_ORDER_MARK);
-    try (JsonGenerator out = CSV.createGenerator(text)) {
-      out.setSchema(CsvSchema.emptySchema().withLineSeparator("\r\n"));
-      out.writeStartArray();
-      out.writeString("$id");
-      for (String field : fields) {
-        out.writeString(asText(LineWriter.escaped(field)));
-      }
-      out.writeEndArray();
+    try (CsvWriter out = new CsvWriter(text)) {
+      out.write(
+          TextNode.valueOf("$id"),
+          fields.stream().map(field -> TextNode.valueOf(LineWriter.escaped(field))).toList());
       objects.forEach(
           "Exported",
           (id, bytes) -> {
             JsonNode values = Document.decode(bytes).fields();
-            out.writeStartArray();
-            out.writeNumber(id);
-            for (String field : fields) {
-              writeCell(out, values.path(field));
-            }
-            out.writeEndArray();
+            out.write(LongNode.valueOf(id), fields.stream().map(values::path).toList());
           },
           _ -> {});
     }
-    text.flush();
     return objects.count();
   }
 
@@ -86,40 +44,13 @@ final class CsvTable {
         "Read the fields of",
         (_, bytes) -> {
           Document.decode(bytes).fields().fieldNames().forEachRemaining(fields::add);
-          if (fields.size() >= MAX_COLUMNS) {
+          if (fields.size() >= CsvWriter.MAX_COLUMNS) {
             throw new CommandException(
                 "These objects need more than the %,d columns of a spreadsheet. Export JSON Lines."
-                    .formatted(MAX_COLUMNS));
+                    .formatted(CsvWriter.MAX_COLUMNS));
           }
         },
         _ -> {});
     return fields;
-  }
-
-  private static void writeCell(JsonGenerator out, JsonNode value) throws IOException {
-    if (value.isNull() || value.isMissingNode()) {
-      out.writeRawValue("");
-    } else if (value.isTextual()) {
-      out.writeString(asText(value.textValue()));
-    } else if (value.isBoolean()) {
-      out.writeBoolean(value.booleanValue());
-    } else if (Document.isReference(value)) {
-      out.writeNumber(Document.target(value));
-    } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
-      out.writeRawValue(value.numberValue().toString());
-    } else {
-      out.writeString(withInnerApostrophes(LineWriter.json(value)));
-    }
-  }
-
-  private static String asText(String text) {
-    return withInnerApostrophes(
-        NEEDS_APOSTROPHE.matcher(text).lookingAt() || NumberLikeText.matches(text)
-            ? "'" + text
-            : text);
-  }
-
-  private static String withInnerApostrophes(String cell) {
-    return BREAK_BEFORE_FORMULA.matcher(cell).replaceAll("$0'");
   }
 }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -76,11 +77,13 @@ public final class LineWriter implements Closeable {
   }
 
   /** One value as JSON, with its lists as plain arrays. */
-  static String json(JsonNode value) throws IOException {
+  public static String json(JsonNode value) {
     var text = new StringWriter();
     try (LineWriter writer = new LineWriter(text, false)) {
       writer.arraysAreLists = true;
       writer.write(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return text.toString();
   }

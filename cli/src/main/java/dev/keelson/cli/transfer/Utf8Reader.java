@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
  * Reads UTF-8 with the JDK's strict decoder. Unlike the JDK's readers it gives all the text before
  * a fault first, so that the fault's line is known.
  */
-final class Utf8Reader extends Reader {
+public final class Utf8Reader extends Reader {
   private static final int BUFFER = 1 << 16;
 
   private final InputStream input;
@@ -23,7 +23,7 @@ final class Utf8Reader extends Reader {
   private boolean begun;
   private boolean ended;
 
-  Utf8Reader(InputStream input) {
+  public Utf8Reader(InputStream input) {
     this.input = input;
   }
 

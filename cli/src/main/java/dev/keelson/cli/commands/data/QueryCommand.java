@@ -1,0 +1,200 @@
+package dev.keelson.cli.commands.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Moment;
+import dev.keelson.cli.commands.ObjectNames;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.TextTable;
+import dev.keelson.cli.tables.Column;
+import dev.keelson.cli.tables.Rows;
+import dev.keelson.cli.tables.Sheet;
+import dev.keelson.cli.tables.TableSearch;
+import dev.keelson.cli.transfer.LineWriter;
+import dev.keelson.cli.transfer.UnfinishedRestore;
+import dev.keelson.client.History;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectSnapshot;
+import dev.keelson.objects.Ref;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Lists a table's members. */
+@Command(
+    name = "query",
+    description = "Find a table's members by key, range or box.",
+    footer =
+        """
+
+        A search needs an index. Repeat --key, --from or --to for an index of several fields.
+        Without any, all members are listed. For example:
+          keelson query hull-12 parts --key tag=P-17 --select tag,kg,material/grade""")
+public final class QueryCommand extends Subcommand {
+  @Parameters(index = "0", paramLabel = "ID|ROOT", description = "The table, or its owner.")
+  private String start;
+
+  @Parameters(index = "1..*", paramLabel = "FIELD", description = "The fields that lead to it.")
+  private List<String> path = new ArrayList<>();
+
+  @Option(names = "--key", paramLabel = "FIELD=VALUE", description = "Those with this value.")
+  private Map<String, String> key = new LinkedHashMap<>();
+
+  @Option(names = "--from", paramLabel = "FIELD=VALUE", description = "Those from this value on.")
+  private Map<String, String> from = new LinkedHashMap<>();
+
+  @Option(names = "--to", paramLabel = "FIELD=VALUE", description = "Those below this value.")
+  private Map<String, String> to = new LinkedHashMap<>();
+
+  @Option(
+      names = "--box",
+      paramLabel = "[FIELD=]X,Y,Z,X,Y,Z",
+      description = "Those whose box meets this one. Give the numbers in the index's order.")
+  private @Nullable String box;
+
+  @Option(
+      names = "--select",
+      split = ",",
+      paramLabel = "FIELD",
+      description =
+          "The columns. a.b is in a nested record, and a/b in the object that a refers to. Default: all fields.")
+  private List<String> select = new ArrayList<>();
+
+  @Option(
+      names = {"-n", "--limit"},
+      paramLabel = "COUNT",
+      description = "Only the first so many.")
+  private long limit = Long.MAX_VALUE;
+
+  @Option(
+      names = "--at",
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description = "As they were at " + Moment.FORMS + ".")
+  private Moment at = new Moment(History::newest);
+
+  @Option(names = "--json", description = "Print one JSON object a member.")
+  private boolean json;
+
+  @Option(
+      names = "--csv",
+      paramLabel = "FILE",
+      description = "Make a file for a spreadsheet, which `keelson update` takes back.")
+  private @Nullable Path csv;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Stream.of(!key.isEmpty(), !(from.isEmpty() && to.isEmpty()), box != null)
+            .filter(isGiven -> isGiven)
+            .count()
+        > 1) {
+      throw misuse("Search by one of a key, a range and a box");
+    } else if (json && csv != null) {
+      throw misuse("Give either --json or --csv");
+    } else if (limit < 0) {
+      throw misuse("--limit must be 0 or more");
+    }
+    try (Keelson db = Keelson.of(connection.connect())) {
+      UnfinishedRestore.refuse(db.raw());
+      long commit = at.commitIn(db.raw().history());
+      try (ObjectSnapshot view = db.history().asOf(commit)) {
+        long[] ids =
+            search(new TableSearch(view, ObjectNames.idOf(view.raw(), start), path))
+                .mapToLong(Ref::id)
+                .distinct()
+                .limit(limit)
+                .toArray();
+        Rows rows = new Rows(view.raw(), ids, select.stream().distinct().map(Column::new).toList());
+        if (csv != null) {
+          writeSheet(rows, commit, csv);
+          out().printf(Locale.ROOT, "Wrote %s: %,d rows as of commit %d.%n", csv, ids.length, commit);
+        } else if (json) {
+          printJson(rows);
+        } else {
+          printTable(rows);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private Stream<Ref<Document>> search(TableSearch table) {
+    if (box != null) {
+      int end = box.lastIndexOf('=');
+      return table.intersecting(
+          box.substring(0, Math.max(end, 0)), List.of(box.substring(end + 1).split(",", -1)));
+    } else if (!key.isEmpty()) {
+      return table.where(key);
+    }
+    return from.isEmpty() && to.isEmpty() ? table.all() : table.range(from, to);
+  }
+
+  private static void writeSheet(Rows rows, long commit, Path file) throws IOException {
+    Writer text = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
+    try (text) {
+      Sheet.write(rows, commit, text);
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  private void printJson(Rows rows) {
+    List<String> names = rows.names();
+    var out = out();
+    rows.stream()
+        .takeWhile(_ -> !out.checkError())
+        .forEach(
+            row -> {
+              ObjectNode line = JsonNodeFactory.instance.objectNode().put("id", row.id());
+              ObjectNode values = line.putObject("value");
+              for (int i = 0; i < names.size(); i++) {
+                if (!row.values().get(i).isMissingNode()) {
+                  values.set(names.get(i), row.values().get(i));
+                }
+              }
+              out.println(LineWriter.json(line));
+            });
+  }
+
+  private void printTable(Rows rows) {
+    TextTable.print(
+        Stream.concat(
+                Stream.of(after("ID", rows.names().stream())),
+                rows.stream()
+                    .map(row -> after("" + row.id(), row.values().stream().map(QueryCommand::text))))
+            .toList(),
+        out());
+  }
+
+  private static List<String> after(String first, Stream<String> others) {
+    return Stream.concat(Stream.of(first), others).toList();
+  }
+
+  private static String text(JsonNode value) {
+    if (Document.isReference(value)) {
+      return "#" + Document.target(value);
+    } else if (value.isTextual()) {
+      return value.textValue();
+    }
+    return value.isNull() || value.isMissingNode() ? "" : LineWriter.json(value);
+  }
+}

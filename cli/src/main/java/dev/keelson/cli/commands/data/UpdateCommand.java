@@ -1,0 +1,91 @@
+package dev.keelson.cli.commands.data;
+
+import static dev.keelson.cli.console.Printable.printable;
+
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.tables.Sheet;
+import dev.keelson.cli.tables.SheetChanges;
+import dev.keelson.cli.transfer.LineWriter;
+import dev.keelson.cli.transfer.UnfinishedRestore;
+import dev.keelson.client.internal.txn.DryRun;
+import dev.keelson.objects.Keelson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Takes back a spreadsheet. */
+@Command(
+    name = "update",
+    description = "Store the cells that you have changed in a file from `keelson query --csv`.",
+    footer =
+        """
+
+        It lists the changes, and stores them only with --apply: all in one commit, or none.
+        A row that you edited is refused if its object has changed since the query.""")
+public final class UpdateCommand extends Subcommand {
+  @Parameters(paramLabel = "FILE", description = "The file, saved as CSV in UTF-8.")
+  private Path file;
+
+  @Option(names = "--apply", description = "Store the changes.")
+  private boolean apply;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    Sheet sheet = Sheet.read(file);
+    try (Keelson db = Keelson.of(connection.connect())) {
+      UnfinishedRestore.refuse(db.raw());
+      SheetChanges edits = new SheetChanges(db, sheet);
+      edits.changes().forEach(this::print);
+      List<String> refusals = new ArrayList<>();
+      long commit =
+          DryRun.allowedIn(
+              () ->
+                  db.write(
+                      tx -> {
+                        refusals.clear();
+                        refusals.addAll(edits.refusals());
+                        refusals.addAll(edits.writeIn(tx));
+                        tx.setMessage("Update from %.200s".formatted(file.getFileName()));
+                        if (!apply) {
+                          DryRun.end(tx.raw());
+                        }
+                      }));
+      if (!refusals.isEmpty()) {
+        refusals.forEach(refusal -> err().println(printable(refusal)));
+        throw new CommandException("Nothing was stored, for the reasons above.");
+      }
+      String cells = String.format(Locale.ROOT, "%,d changed cells", edits.changes().size());
+      if (edits.changes().isEmpty()) {
+        out().println("No cell has been changed.");
+      } else if (apply) {
+        out().printf("Commit %d stored %s.%n", commit, cells);
+      } else {
+        out().printf("Nothing was stored yet. Add --apply to store %s.%n", cells);
+      }
+    }
+    return 0;
+  }
+
+  private void print(SheetChanges.Change change) {
+    out()
+        .println(
+            printable(
+                "Row %d, object %d, %s: %s -> %s"
+                    .formatted(
+                        change.row(),
+                        change.id(),
+                        change.column(),
+                        LineWriter.json(change.from()),
+                        LineWriter.json(change.to()))));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.keelson.cli.tables;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.View;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.Documents;
+import java.util.List;
+
+/**
+ * Names a value of a member. A dot leads into a nested record, and a slash to the object that a
+ * reference names, as in {@code size.bore} and {@code material/grade}. A field whose own name has
+ * such a sign comes first.
+ */
+public record Column(String name) {
+  /** A missing node if the member has no such value. */
+  JsonNode valueIn(ObjectNode member, View view) {
+    if (!isOfAnotherObject(member)) {
+      return ownValueIn(member);
+    }
+    String[] steps = name.split("/", 2);
+    JsonNode reference = new Column(steps[0]).ownValueIn(member);
+    return Document.isReference(reference)
+            && view.get(Document.target(reference)) instanceof byte[] stored
+            && Document.isDocument(stored)
+        ? new Column(steps[1]).valueIn(Documents.read(stored).fields(), view)
+        : MissingNode.getInstance();
+  }
+
+  /** The first reference that it follows, or a missing node. */
+  JsonNode referenceIn(ObjectNode member) {
+    return isOfAnotherObject(member)
+        ? new Column(name.split("/", 2)[0]).ownValueIn(member)
+        : MissingNode.getInstance();
+  }
+
+  boolean isOfAnotherObject(ObjectNode member) {
+    return name.contains("/") && !member.has(name);
+  }
+
+  JsonNode ownValueIn(ObjectNode member) {
+    return holderIn(member).path(pathIn(member).getLast());
+  }
+
+  /** Returns false if the member lacks the nested record that would hold the value. */
+  boolean set(ObjectNode member, JsonNode value) {
+    if (holderIn(member) instanceof ObjectNode holder) {
+      holder.set(pathIn(member).getLast(), value);
+      return true;
+    }
+    return false;
+  }
+
+  private JsonNode holderIn(ObjectNode member) {
+    List<String> path = pathIn(member);
+    JsonNode holder = member;
+    for (String field : path.subList(0, path.size() - 1)) {
+      holder = holder.path(field);
+    }
+    return holder;
+  }
+
+  private List<String> pathIn(ObjectNode member) {
+    return member.has(name) ? List.of(name) : List.of(name.split("\\.", -1));
+  }
+}

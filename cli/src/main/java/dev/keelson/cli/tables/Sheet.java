@@ -1,0 +1,151 @@
+package dev.keelson.cli.tables;
+
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.transfer.CsvWriter;
+import dev.keelson.protocol.Ids;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A query's rows as a CSV file that can come back from a spreadsheet. The first cell of a row is
+ * {@code ID@COMMIT}: its object, and the commit as of which it was written.
+ *
+ * @param separator as the file has it after its first heading
+ */
+public record Sheet(char separator, List<Column> columns, List<Line> lines) {
+  /** No older character set has its last sign, so a file that has lost others has lost this one. */
+  private static final String HEADING = "$row \u2713";
+
+  private static final Pattern START =
+      Pattern.compile("[\\s,;\"\uFEFF]*?\"?" + Pattern.quote("$row ") + "(.)\"?([^\\w\\r\\n\"])?");
+  private static final Pattern ROW = Pattern.compile("(\\d{1,18})@(\\d{1,18})");
+  private static final long MOST_BYTES = 256 << 20;
+
+  /**
+   * @param number as the spreadsheet counts rows
+   * @param cells one for each column
+   */
+  record Line(int number, long id, long commit, List<String> cells) {}
+
+  public static void write(Rows rows, long commit, Writer text) throws IOException {
+    try (CsvWriter out = new CsvWriter(text)) {
+      out.write(TextNode.valueOf(HEADING), rows.names().stream().map(TextNode::valueOf).toList());
+      for (Iterator<Rows.Row> each = rows.stream().iterator(); each.hasNext(); ) {
+        Rows.Row row = each.next();
+        out.write(TextNode.valueOf(row.id() + "@" + commit), row.values());
+      }
+    }
+  }
+
+  public static Sheet read(Path file) throws IOException {
+    if (Files.size(file) > MOST_BYTES) {
+      throw new CommandException(file + " has over 256 MiB. Leave out rows that you did not edit.");
+    }
+    String text;
+    try {
+      text = Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw notUtf8(file);
+    }
+    Matcher start = START.matcher(text);
+    if (!start.lookingAt() || start.group(2) == null) {
+      throw new CommandException(
+          "%s does not begin with the heading \"%s\" and a separator. Edit a file from `keelson query --csv`, and keep its first row and column."
+              .formatted(file, HEADING));
+    } else if (!HEADING.endsWith(start.group(1))) {
+      throw notUtf8(file);
+    }
+    char separator = start.group(2).charAt(0);
+    try (MappingIterator<List<String>> rows =
+        new CsvMapper()
+            .readerForListOf(String.class)
+            .with(CsvParser.Feature.WRAP_AS_ARRAY)
+            .with(CsvSchema.emptySchema().withColumnSeparator(separator))
+            .readValues(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
+      return of(separator, rows.readAll());
+    } catch (JsonProcessingException e) {
+      throw new CommandException(file + " is not valid CSV: " + e.getOriginalMessage());
+    }
+  }
+
+  private static Sheet of(char separator, List<List<String>> rows) {
+    int first = 0;
+    while (isBlank(rows.get(first))) {
+      first++;
+    }
+    List<String> headings = rows.get(first);
+    if (!headings.getFirst().equals(HEADING)) {
+      throw new CommandException("The column \"" + HEADING + "\" must be the first.");
+    }
+    List<Integer> places = new ArrayList<>();
+    for (int place = 1; place < headings.size(); place++) {
+      if (!headings.get(place).isEmpty()) {
+        places.add(place);
+      }
+    }
+    List<Column> columns =
+        places.stream().map(place -> new Column(CsvWriter.textOf(headings.get(place)))).toList();
+    if (new HashSet<>(columns).size() < columns.size()) {
+      throw new CommandException("Two columns have the same heading.");
+    }
+    List<Line> lines = new ArrayList<>();
+    Map<Long, Integer> numbers = new HashMap<>();
+    for (int i = first + 1; i < rows.size(); i++) {
+      if (!isBlank(rows.get(i))) {
+        Line line = lineOf(i + 1, rows.get(i), places);
+        if (numbers.put(line.id, line.number) instanceof Integer earlier) {
+          throw new CommandException(
+              "Rows %d and %d are about the same object.".formatted(earlier, line.number));
+        }
+        lines.add(line);
+      }
+    }
+    return new Sheet(separator, columns, lines);
+  }
+
+  private static Line lineOf(int number, List<String> row, List<Integer> places) {
+    Matcher name = ROW.matcher(row.getFirst());
+    if (!name.matches() || !Ids.isValid(Long.parseLong(name.group(1)))) {
+      throw new CommandException(
+          "Row %d does not begin as `keelson query` wrote it. Rows cannot be added."
+              .formatted(number));
+    } else if (!places.isEmpty() && places.getLast() >= row.size()) {
+      throw new CommandException(
+          "Row %d has fewer cells than there are headings. The file may have been cut short."
+              .formatted(number));
+    }
+    List<String> cells = places.stream().map(row::get).toList();
+    if (row.stream().skip(1).filter(cell -> !cell.isBlank()).count()
+        > cells.stream().filter(cell -> !cell.isBlank()).count()) {
+      throw new CommandException("Row %d has a cell under no heading.".formatted(number));
+    }
+    return new Line(number, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), cells);
+  }
+
+  private static boolean isBlank(List<String> row) {
+    return row.stream().allMatch(String::isBlank);
+  }
+
+  private static CommandException notUtf8(Path file) {
+    return new CommandException(
+        file + " was not saved as UTF-8, so it may have lost letters. Save it as \"CSV UTF-8\".");
+  }
+}

@@ -1,0 +1,168 @@
+package dev.keelson.cli.tables;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.View;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.Documents;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.cli.console.CommandException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** What a user has changed in a sheet, found by comparing it with the values that it was given. */
+public final class SheetChanges {
+  private static final int FETCHED_TOGETHER = 5000;
+
+  /** One cell's change. */
+  public record Change(int row, long id, String column, JsonNode from, JsonNode to) {}
+
+  /** A row with edited cells, and its object as the sheet was given it. */
+  private record Edited(Sheet.Line line, byte[] stored, Document value, List<Integer> columns) {}
+
+  private final Sheet sheet;
+  private final List<Edited> edited = new ArrayList<>();
+
+  /** By column, a value that shows what kind an empty cell's field holds. */
+  private final Map<Integer, JsonNode> models = new HashMap<>();
+
+  private final List<Change> changes = new ArrayList<>();
+  private final List<String> refusals = new ArrayList<>();
+
+  public SheetChanges(Keelson db, Sheet sheet) {
+    this.sheet = sheet;
+    long newest = db.history().newest();
+    sheet.lines().stream()
+        .collect(Collectors.groupingBy(Sheet.Line::commit))
+        .forEach(
+            (commit, lines) -> {
+              if (commit > newest) {
+                throw new CommandException("The file was written from another database.");
+              }
+              try (Snapshot then = snapshotFor(db, commit)) {
+                lines.stream()
+                    .gather(Gatherers.windowFixed(FETCHED_TOGETHER))
+                    .forEach(some -> compare(some, then));
+              }
+            });
+    edited.sort(Comparator.comparingInt(row -> row.line.number()));
+    edited.forEach(this::applyCells);
+  }
+
+  public List<Change> changes() {
+    return changes;
+  }
+
+  /** Why rows cannot be stored. If there is any, nothing may be. */
+  public List<String> refusals() {
+    return refusals;
+  }
+
+  /** Writes the rows, or else nothing. Returns why those that have changed meanwhile cannot be. */
+  public List<String> writeIn(ObjectTransaction tx) {
+    tx.raw().prefetch(edited.stream().mapToLong(row -> row.line.id()).toArray());
+    List<String> stale =
+        edited.stream()
+            .filter(row -> !Arrays.equals(tx.raw().get(row.line.id()), row.stored))
+            .map(row -> staleRow(row.line))
+            .toList();
+    if (stale.isEmpty() && refusals.isEmpty()) {
+      for (Edited row : edited) {
+        ObjectNode asRead = Documents.read(row.stored).fields();
+        Documents.put(tx, Documents.ref(row.line.id()), asRead, row.value);
+      }
+    }
+    return stale;
+  }
+
+  /** Without the history, the present serves for the objects that have not changed since. */
+  private static Snapshot snapshotFor(Keelson db, long commit) {
+    try {
+      return db.raw().history().asOf(commit);
+    } catch (SnapshotTooOldException e) {
+      return db.raw().snapshot();
+    }
+  }
+
+  private void compare(List<Sheet.Line> lines, View then) {
+    then.prefetch(lines.stream().mapToLong(Sheet.Line::id).toArray());
+    for (Sheet.Line line : lines) {
+      if (then.get(line.id()) instanceof byte[] stored
+          && Document.isDocument(stored)
+          && then.version(line.id()) <= line.commit()) {
+        compare(line, stored, then);
+      } else {
+        refusals.add(staleRow(line));
+      }
+    }
+  }
+
+  private void compare(Sheet.Line line, byte[] stored, View then) {
+    Document value = Documents.read(stored);
+    List<Integer> changed = new ArrayList<>();
+    for (int i = 0; i < sheet.columns().size(); i++) {
+      JsonNode given = sheet.columns().get(i).valueIn(value.fields(), then);
+      if (!isEmpty(given)) {
+        // A whole number is no model for a column that also has fractions.
+        models.merge(i, given, (one, other) -> one.isIntegralNumber() ? other : one);
+      }
+      if (!cell(line, i).shows(given)) {
+        changed.add(i);
+      }
+    }
+    if (!changed.isEmpty()) {
+      edited.add(new Edited(line, stored, value, changed));
+    }
+  }
+
+  private void applyCells(Edited row) {
+    for (int i : row.columns) {
+      Column column = sheet.columns().get(i);
+      try {
+        JsonNode from = column.ownValueIn(row.value.fields());
+        JsonNode to = newValue(row, i, from);
+        if (!column.set(row.value.fields(), to)) {
+          throw new Cell.MisfitException("the object lacks the record that would hold it");
+        }
+        changes.add(new Change(row.line.number(), row.line.id(), column.name(), from, to));
+      } catch (Cell.MisfitException e) {
+        refusals.add(
+            "Row %d, %s: \"%.80s\" cannot be stored, since %s."
+                .formatted(row.line.number(), column.name(), row.line.cells().get(i), e.getMessage()));
+      }
+    }
+  }
+
+  private JsonNode newValue(Edited row, int column, JsonNode from) throws Cell.MisfitException {
+    if (sheet.columns().get(column).isOfAnotherObject(row.value.fields())) {
+      throw new Cell.MisfitException("the column is another object's");
+    } else if (!(models.get(column) instanceof JsonNode model)) {
+      throw new Cell.MisfitException("no object in the file has a value in such a field");
+    } else {
+      boolean needsModel = isEmpty(from) || (from.isIntegralNumber() && model.isFloatingPointNumber());
+      return cell(row.line, column).valueLike(needsModel ? model : from);
+    }
+  }
+
+  private Cell cell(Sheet.Line line, int column) {
+    return new Cell(line.cells().get(column), sheet.separator());
+  }
+
+  private static boolean isEmpty(JsonNode value) {
+    return value.isNull() || value.isMissingNode();
+  }
+
+  private static String staleRow(Sheet.Line line) {
+    return "Row %d: object %d has changed since the file was written. Delete the row, or query again."
+        .formatted(line.number(), line.id());
+  }
+}
