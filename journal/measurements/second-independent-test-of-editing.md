@@ -13,7 +13,7 @@ It then ran its programs against [the fixes](../bugs/more-ways-past-a-display.md
 | 1 | A session file without edits forgot its displays at a restore, and even those made after it. No exception told the program to reopen it | Lost work | Yes |
 | 2 | A redraw of one's own value counted as showing the colleague's, so `redo` passed over a clash that was not in its list | Lost work | Yes |
 | 3 | A `put(ref, from, to)` hid a colleague's change from a later `modify` or deletion, if it was in `save(body)` or was redone for another object | Lost work | Yes |
-| 4 | The same, if a copy of the file saved it | Lost work, rare | **No** |
+| 4 | The same, if a copy of the file saved it | Lost work, rare | Yes |
 | 5 | A cancelled or refused `resolve` did not count as a display | Lost work, rare | Yes |
 | 6 | A session that had forgotten old displays let a plain `put` through | Lost work, rare | Yes |
 | 7 | After a discarded merge, `merge` took a colleague's revert for no change | Lost work, contrived | Yes |

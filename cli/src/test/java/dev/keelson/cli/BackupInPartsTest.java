@@ -102,7 +102,7 @@ class BackupInPartsTest extends RestoreFixture {
     List<String> notes = new ArrayList<>();
     Backup.takePart(old.options(), again, third, commit, null, (_, _) -> {}, notes::add);
     assertThat(notes).singleElement().asString().startsWith("Resuming");
-    keelson("backup", scratch.resolve("x"), "--part=1/3", old.at()).failsWith("go together");
+    keelson("backup", scratch.resolve("x"), "--part=1/3", old.at()).failsWith("needs --at");
     keelson("backup", scratch.resolve("x"), "--part=4/3", "--at=1", old.at()).failsWith("K/N");
     List<Path> halves = parts("halves", 2, "--since=" + again);
     old.stop();

@@ -85,7 +85,7 @@ public final class Backup {
   }
 
   /**
-   * Makes or finishes one part of the backup of a commit that the history still has.
+   * Makes or finishes the backup, or one part of it, of a commit that the history still has.
    *
    * @param base any file of an earlier backup, if only what has changed since is wanted
    */
@@ -99,7 +99,9 @@ public final class Backup {
       Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
-      var _ = admin.pins(); // Parts are for an admin, as this call is.
+      if (part.count() > 1) {
+ var _ = admin.pins(); // Parts are for an admin, as this call is.
+}
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       long since = sinceOf(earlier);
       if (since > commit) {

@@ -1,6 +1,7 @@
 package dev.keelson.cli.commands;
 
 import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -45,6 +46,18 @@ public record Moment(ToLongFunction<History> finder) {
 
   public long commitIn(History history) {
     return finder.applyAsLong(history);
+  }
+
+  /** A time before the database was made gives 0, unlike one whose commits are gone. */
+  public long commitOrStartIn(History history) {
+    try {
+      return commitIn(history);
+    } catch (SnapshotTooOldException e) {
+      if (history.oldest() > 0) {
+        throw e;
+      }
+      return 0;
+    }
   }
 
   /** A time without an offset is local. */

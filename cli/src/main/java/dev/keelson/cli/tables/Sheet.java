@@ -122,7 +122,7 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
   }
 
   private static Line lineOf(int number, List<String> row, List<Integer> places) {
-    Matcher name = ROW.matcher(row.getFirst());
+    Matcher name = ROW.matcher(CsvWriter.textOf(row.getFirst()));
     if (!name.matches() || !Ids.isValid(Long.parseLong(name.group(1)))) {
       throw new CommandException(
           "Row %d does not begin as `keelson query` wrote it. Rows cannot be added."

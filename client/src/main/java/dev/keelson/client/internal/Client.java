@@ -45,6 +45,7 @@ import dev.keelson.client.internal.view.PinnedView;
 import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
+import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.WriterClaims;
@@ -85,7 +86,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   final Bodies bodies;
   final long timeoutNanos;
 
-  private final History history = new ClientHistory(this);
+  private final ClientHistory history = new ClientHistory(this);
   private final Checkouts locks;
   private final Watches watches;
   private final KeptSessions keptSessions;
@@ -352,6 +353,11 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     Outcome outcome = inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
     refiller.awaitOwnWork(deadline);
     return outcome;
+  }
+
+  /** For the command that takes back these commits, which must be in order. */
+  public Revert revertOf(List<Long> commits) {
+    return history.revertOf(commits);
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
 import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
+import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
@@ -152,12 +153,46 @@ final class ClientHistory implements History {
         UndoPlan.of(
             commit,
             record.message(),
-            changesToUndo(reads, commit, changedBy(record)),
+            changesToUndo(reads, commit, changedBy(record), Undo::fingerprint),
             bookkeepingAt(reads, commit),
             new Alternatives(client.transactions, reads.cache()),
             later -> new CommitLogReader(reads).record(later).message(),
             UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
     return client.runner.update(reads.cache(), undo).commitNumber();
+  }
+
+  /** Reads what these commits changed. They must be in order, and fit one transaction together. */
+  Revert revertOf(List<Long> commits) {
+    PastReads reads = reads();
+    List<Revert.Step> steps = new ArrayList<>();
+    long objects = 0;
+    long bytes = 0;
+    for (long commit : commits.reversed()) {
+      CommitRecord record = new CommitLogReader(reads).record(commit);
+      Map<Long, Change> whole = new HashMap<>();
+      List<Change> changes = new ArrayList<>();
+      for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
+        long id = change.id();
+        whole.put(id, change);
+        changes.add(new Change(id, change.before(), Undo.fingerprint(id, change.after())));
+        bytes += Math.max(ChangeList.lengthOf(change.before()), ChangeList.lengthOf(change.after()));
+      }
+      objects += changes.size();
+      if (!steps.isEmpty() && (objects > Limits.TRANSACTION_WRITES || bytes > Limits.TRANSACTION_BYTES)) {
+        throw new LimitExceededException(
+            "These commits wrote more than one transaction can. Nothing was changed. Revert those after commit %d first."
+                .formatted(commit));
+      }
+      Undo undo =
+          UndoPlan.ofPlainCommit(
+              commit,
+              record.message(),
+              changes,
+              bookkeepingAt(reads, commit),
+              UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
+      steps.add(new Revert.Step(commit, undo, whole));
+    }
+    return new Revert(steps);
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
@@ -172,7 +207,7 @@ final class ClientHistory implements History {
   }
 
   /** A commit may have deleted more than a transaction can put back. */
-  private static List<Change> changesToUndo(PastReads reads, long commit, long[] ids) {
+  private static List<Change> changesToUndo(PastReads reads, long commit, long[] ids, Keeper keeper) {
     List<Change> changes = new ArrayList<>();
     long[] bytes = {0};
     Consumer<Change> keep =
@@ -186,7 +221,7 @@ final class ClientHistory implements History {
                     .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
           }
         };
-    forEachChange(reads, commit, ids, Undo::fingerprint, keep);
+    forEachChange(reads, commit, ids, keeper, keep);
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return ChangeList.inOrder(changes);
   }

@@ -17,7 +17,9 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.view.StructureParts;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -74,6 +76,16 @@ public final class LogCommand extends Subcommand {
       description = "Only those after " + Moment.FORMS + ".")
   private @Nullable Moment since;
 
+  @Option(
+      names = "--until",
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description = "Only those up to and including this one.")
+  private @Nullable Moment until;
+
+  @Option(names = "--author", description = "Only those by this name. Needs --since or an object.")
+  private @Nullable String author;
+
   @Option(names = "--follow", description = "Go on with new commits as they are made.")
   private boolean follow;
 
@@ -86,19 +98,28 @@ public final class LogCommand extends Subcommand {
   public Integer call() {
     if (limit != null && limit < 0) {
       throw misuse("--limit must be 0 or more");
+    } else if (follow && until != null) {
+      throw misuse("--follow and --until do not go together");
+    } else if (author != null && since == null && object == null) {
+      throw misuse("--author needs --since, which says how far back to search");
     }
     long most = limit != null ? limit : since == null ? DEFAULT_COMMITS : Long.MAX_VALUE;
     try (Database database = connection.connect()) {
       History history = database.history();
       String name = object;
       long id = name != null ? database.read(v -> ObjectNames.idOf(v, name)) : 0;
-      long after = since == null ? -1 : startOf(since, history);
+      long after = since == null ? -1 : since.commitOrStartIn(history);
       long newest = history.newest();
       if (after > newest) {
         throw new CommandException(
             "There is no commit " + after + ". The newest is " + newest + ".");
       }
-      if (id == 0) {
+      if (until != null) {
+        newest = Math.min(newest, until.commitIn(history));
+      }
+      if (id == 0 && author != null) {
+        printByAuthor(history, after, newest, most);
+      } else if (id == 0) {
         printCommits(
             history,
             after < 0 ? keptFrom(history, newest - most) : Math.max(after, newest - most),
@@ -111,18 +132,6 @@ public final class LogCommand extends Subcommand {
       }
     }
     return 0;
-  }
-
-  /** A time before the database was made leaves nothing out, unlike one whose commits are gone. */
-  private static long startOf(Moment since, History history) {
-    try {
-      return since.commitIn(history);
-    } catch (SnapshotTooOldException e) {
-      if (history.oldest() > 0) {
-        throw e;
-      }
-      return 0;
-    }
   }
 
   /** Asks where the history begins only if it must, since that needs every node's answer. */
@@ -141,9 +150,29 @@ public final class LogCommand extends Subcommand {
   private void printCommits(History history, long after, long newest) {
     history
         .commitsAfter(after)
-        .limit(newest - after)
+        .limit(Math.max(0, newest - after))
         .takeWhile(commit -> commit.number() % 1024 != 0 || !out().checkError())
         .forEach(commit -> print(commit, summary(commit)));
+  }
+
+  private void printByAuthor(History history, long after, long newest, long most) {
+    Deque<Commit> last = new ArrayDeque<>();
+    history
+        .commitsAfter(after)
+        .takeWhile(commit -> commit.number() <= newest)
+        .filter(this::isByAuthor)
+        .forEach(
+            commit -> {
+              last.addLast(commit);
+              if (last.size() > most) {
+                last.removeFirst();
+              }
+            });
+    last.forEach(commit -> print(commit, summary(commit)));
+  }
+
+  private boolean isByAuthor(Commit commit) {
+    return author == null || commit.author().equals(author);
   }
 
   private void printVersions(History history, long id, long after, long newest, long most) {
@@ -152,7 +181,7 @@ public final class LogCommand extends Subcommand {
     Iterator<History.Revision> versions =
         history.versions(id).dropWhile(version -> version.number() > newest).iterator();
     if (!versions.hasNext()) {
-      throw new CommandException("Object " + id + " does not exist, and never did.");
+      throw new CommandException("Object " + id + (until == null ? " does not exist, and never did." : " did not exist yet."));
     }
     while (!reachedStart && lines.size() < most && versions.hasNext()) {
       History.Revision version = versions.next();
@@ -160,7 +189,7 @@ public final class LogCommand extends Subcommand {
       String what = version.value() == null ? "deleted" : version.first() ? "created" : "changed";
       long number = version.number();
       Optional<Commit> commit = version.commit();
-      if (number > after) {
+      if (number > after && commit.map(this::isByAuthor).orElse(true)) {
         lines.add(
             () ->
                 commit.ifPresentOrElse(
@@ -205,7 +234,7 @@ public final class LogCommand extends Subcommand {
     while (!out().checkError()) {
       follower
           .next(Duration.ofSeconds(1))
-          .filter(isWanted)
+          .filter(isWanted.and(this::isByAuthor))
           .ifPresent(commit -> print(commit, summary(commit)));
     }
   }

@@ -13,6 +13,7 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.Units;
+import dev.keelson.client.Database;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -71,9 +72,11 @@ public final class BackupCommand extends Subcommand {
 
   @Option(
       names = "--at",
-      paramLabel = "COMMIT",
-      description = "The commit that all parts show, from `keelson backup begin`.")
-  @Nullable Long commit;
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description =
+          "Copy the database as it was at " + Moment.FORMS + ". For parts, give the number from `keelson backup begin`.")
+  @Nullable Moment at;
 
   @Override
   public Integer call() throws IOException {
@@ -81,19 +84,23 @@ public final class BackupCommand extends Subcommand {
       throw misuse("Missing required parameter: 'FILE'");
     }
     Meter meter = progress().meter("Copied");
-    if (part != null && commit != null) {
+    if (at != null) {
+      long commit;
+      try (Database database = connection.connect()) {
+        commit = at.commitIn(database.history());
+      }
       Contents contents =
           Backup.takePart(
-              connection.clientOptions(), file, part, commit, base, meter, err()::println);
-      String share = BackupSet.nameParts(List.of(part.number()), part.count());
-      out().println("Wrote " + file + ": " + share + ", with " + describe(contents));
-    } else if (part == null && commit == null) {
+              connection.clientOptions(), file, part == null ? Section.Part.WHOLE : part, commit, base, meter, err()::println);
+      String share = part == null ? "" : BackupSet.nameParts(List.of(part.number()), part.count()) + ", with ";
+      out().println("Wrote " + file + ": " + share + describe(contents));
+    } else if (part == null) {
       Contents contents =
           Backup.take(connection.clientOptions(), file, base, meter, err()::println);
       out().println("Wrote " + file + ": " + describe(contents));
     } else {
       throw misuse(
-          "--part and --at go together. Give all parts the number from `keelson backup begin`");
+          "--part needs --at. Give all parts the number from `keelson backup begin`");
     }
     return 0;
   }

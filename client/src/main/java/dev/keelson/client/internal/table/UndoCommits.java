@@ -6,6 +6,8 @@ import dev.keelson.client.SnapshotTooOldException;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +18,22 @@ public final class UndoCommits {
   /** An undo's message is this and the undone commit's number. */
   public static final String MESSAGE = "Undo commit ";
 
+  private static final Pattern REVERT = Pattern.compile("Revert commits (\\d{1,18}) to (\\d{1,18}) by ");
+
   private UndoCommits() {}
+
+  /** The message of a commit that takes back an author's commits from one to another. */
+  public static String messageOfRevert(long first, long last, String author) {
+    return "Revert commits %d to %d by %.256s".formatted(first, last, author);
+  }
+
+  private static boolean mayUndo(String message, long commit) {
+    Matcher revert = REVERT.matcher(message);
+    return message.equals(MESSAGE + commit)
+        || (revert.lookingAt()
+            && Long.parseLong(revert.group(1)) <= commit
+            && commit <= Long.parseLong(revert.group(2)));
+  }
 
   /** Tells whether the history has an undo of a commit. Each call goes on where the last ended. */
   public static BooleanSupplier search(long commit, LongFunction<Stream<Commit>> commitsAfter) {
@@ -24,7 +41,7 @@ public final class UndoCommits {
     return () -> {
       for (Iterator<Commit> later = commitsAfter.apply(searched[0]).iterator(); later.hasNext(); ) {
         Commit next = later.next();
-        if (next.message().equals(MESSAGE + commit)) {
+        if (mayUndo(next.message(), commit)) {
           return true;
         }
         searched[0] = next.number();

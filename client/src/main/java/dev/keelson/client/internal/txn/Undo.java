@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +189,18 @@ public final class Undo implements Function<Tx, Boolean> {
 
   @Override
   public Boolean apply(Tx tx) {
+    putBack(tx, id -> false);
+    keepTables(tx);
+    tx.setMessage(UndoCommits.MESSAGE + commit);
+    return true;
+  }
+
+  /**
+   * Writes all but the entries of tables.
+   *
+   * @param merges may take back the change of an ordinary object in its own way, and says if it has
+   */
+  public void putBack(Tx tx, LongPredicate merges) {
     changedObjects.clear();
     changedRoots.clear();
     changedEntries.clear();
@@ -202,8 +215,10 @@ public final class Undo implements Function<Tx, Boolean> {
                 indexes.stream().mapToLong(difference -> difference.index.root()))
             .toArray());
     for (History.Change change : objects) {
+      if (!merges.test(change.id())) {
       revert(
           tx, change, Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
+      }
     }
     roots.forEach(root -> revertRoot(tx, root));
     changedObjects.addAll(tables.changedSince(tx));
@@ -214,6 +229,10 @@ public final class Undo implements Function<Tx, Boolean> {
       throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
     }
     additions.forEach(sum -> sum.revertAddition(tx, commit, wasEverUndone));
+  }
+
+  /** Follows {@link #putBack}. No member of a table may be written afterwards. */
+  public void keepTables(Tx tx) {
     try {
       tx.keepTables(true);
     } catch (ConstraintException e) {
@@ -226,8 +245,6 @@ public final class Undo implements Function<Tx, Boolean> {
     if (!laterMembers.isEmpty()) {
       throw new UndoRefusedException(commit, laterMembers, List.of());
     }
-    tx.setMessage(UndoCommits.MESSAGE + commit);
-    return true;
   }
 
   private UndoRefusedException refusal(RuntimeException cause, List<Long> inTheWay) {

@@ -64,13 +64,7 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
-    undo.written()
-        .forEach(
-            id -> {
-              if (books.loadFilling(id) instanceof String load) {
-                throw stepOf(load, commit, id);
-              }
-            });
+    checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }
@@ -95,6 +89,39 @@ public final class UndoPlan {
           });
       return result;
     };
+  }
+
+  /** Refuses a commit that has any bookkeeping, so that the undo can be one of several. */
+  public static Undo ofPlainCommit(
+      long commit,
+      String message,
+      List<Change> changes,
+      Bookkeeping books,
+      BooleanSupplier wasEverUndone) {
+    for (Change change : changes) {
+      long id = change.id();
+      if (books.loadRecordedIn(id) instanceof String load) {
+        throw stepOf(load, commit, id);
+      } else if (books.alternativeWithHead(id) != null || books.isDirectory(id)) {
+        throw new UndoRefusedException(
+            commit,
+            "It is work on a design alternative. Choose a span without it, or use `undo`",
+            List.of(id));
+      }
+    }
+    Undo undo = new Undo(commit, message, changes, wasEverUndone);
+    checkFillsNoLoad(undo, commit, books);
+    return undo;
+  }
+
+  private static void checkFillsNoLoad(Undo undo, long commit, Bookkeeping books) {
+    undo.written()
+        .forEach(
+            id -> {
+              if (books.loadFilling(id) instanceof String load) {
+                throw stepOf(load, commit, id);
+              }
+            });
   }
 
   /** Whether a commit is an earlier one, or has made it again by undoing its undo. */

@@ -1,0 +1,184 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.objects.BoxIndex;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Table;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A table's members are found from the command line, and come back from a spreadsheet. */
+class QueryAndUpdateTest {
+  record Material(String grade) {}
+
+  record Span(double from, double to) {}
+
+  record Part(String tag, double kg, int count, Span span, Ref<Material> material) {}
+
+  record Hull(Table<Part> parts) {}
+
+  @TempDir Path folder;
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  final Keelson db = Keelson.of(database.connect());
+  final String cluster = "--cluster=" + String.join(",", database.options().addresses());
+  List<Ref<Part>> parts;
+
+  @BeforeEach
+  void createHull() {
+    parts =
+        db.update(
+            tx -> {
+              Table<Part> table =
+                  tx.createTable(
+                      Part.class,
+                      KeyIndex.of(Part.class, "tag", String.class).unique(),
+                      KeyIndex.of(Part.class, "kg", Double.class),
+                      BoxIndex.of(Part.class, "span", Span.class));
+              tx.raw().setRoot("hull", tx.create(new Hull(table)).id());
+              Ref<Material> steel = tx.create(new Material("AH36"));
+              return List.of(
+                  table.create(tx, new Part("007", 12, 1, new Span(0, 1), steel)),
+                  table.create(tx, new Part("=Ø;\n+1", 0.1 + 0.2, 2, new Span(2, 3), steel)),
+                  table.create(tx, new Part("rib", 1234.56789012345, 3, new Span(4, 5), steel)));
+            });
+  }
+
+  @Test
+  void membersAreFoundByKeyRangeAndBox() {
+    assertThat(query("--key", "tag=007", "--select", "span.to,material/grade", "--json").succeeds())
+        .isEqualToIgnoringWhitespace(
+            "{\"id\":%d,\"value\":{\"span.to\":1.0,\"material/grade\":\"AH36\"}}"
+                .formatted(parts.getFirst().id()));
+    assertThat(query("--from", "kg=12", "--to", "kg=1000").succeeds().lines())
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains("007");
+    assertThat(query("--box", "-1,2.5", "--json").succeeds().lines()).hasSize(2);
+    assertThat(query().succeeds().lines()).hasSize(4);
+  }
+
+  @Test
+  void aQuestionThatCannotBeAnsweredSaysWhatWould() {
+    query("--key", "count=1").failsWith("index on tag");
+    query("--key", "kg=heavy").failsWith("a number");
+    query("--select", "weight").failsWith("[tag, kg");
+    keelson("query", "hull", cluster).failsWith("parts");
+  }
+
+  @Test
+  void onlyTheChangedCellsAreStoredAndOnlyWhenAskedTo() throws IOException {
+    Path file = edited(text -> text.replace("12.0,1", "12.5,4").replace("'007", "008"));
+    List<Part> before = saved();
+    assertThat(update(file).succeeds()).contains("kg: 12.0 -> 12.5", "3 changed cells");
+    assertThat(saved()).isEqualTo(before);
+
+    update(file, "--apply").succeeds();
+    Part first = before.getFirst();
+    assertThat(saved())
+        .containsExactly(
+            new Part("008", 12.5, 4, first.span, first.material), before.get(1), before.get(2));
+    assertThat(query("--key", "tag=008").succeeds().lines()).hasSize(2);
+  }
+
+  @Test
+  void aFileAsAGermanSpreadsheetSavesItChangesNoUntouchedCell() throws IOException {
+    Path file =
+        edited(
+            text ->
+                text.replace("\uFEFF", ";;\r\n")
+                        .replace(',', ';')
+                        .replace("0.30000000000000004", "0,3")
+                        .replace("1234.56789012345", "1234,56789")
+                        .replace("12.0", "12,125")
+                        .replace("\"$row ✓\"", "$row ✓")
+                        .replace("\r\n", ";;\n")
+                    + "\n;;;\n");
+    update(file, "--apply").succeeds();
+    assertThat(saved()).extracting(Part::kg).containsExactly(12.125, 0.1 + 0.2, 1234.56789012345);
+    assertThat(saved().get(1).tag).isEqualTo("=Ø;\n+1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "12.0,1|12.0,1.5|whole numbers",
+        "12.0,1|\"1,250\",1|thousands",
+        "12.0,1|12. Mai,1|plain number",
+        "12.0,1|12.0|fewer cells",
+        "12.0,1|12.0,1,9|no heading",
+        "rib|007|007",
+        "count|cuont|such a field",
+        "✓|?|UTF-8",
+        "@|x|cannot be added",
+      })
+  void aFileThatDoesNotFitStoresNothing(String old, String edit, String words) throws IOException {
+    Path file = edited(text -> text.replace("5,3", "5,9").replace(old, edit));
+    long newest = db.history().newest();
+    for (Run run : List.of(update(file), update(file, "--apply"))) {
+      run.exitsWith(1);
+      assertThat(run.err()).contains(words);
+    }
+    assertThat(db.history().newest()).isEqualTo(newest);
+  }
+
+  @Test
+  void aFileInAnotherEncodingIsRefused() throws IOException {
+    Path file = edited(text -> text);
+    Files.write(file, Files.readString(file).getBytes(StandardCharsets.UTF_16));
+    update(file).failsWith("CSV UTF-8");
+  }
+
+  @Test
+  void onlyAnEditedRowIsRefusedForAColleaguesChange() throws IOException {
+    Path file = edited(text -> text.replace("12.0,1", "13,1"));
+    long recount = setCount(parts.getFirst(), 7);
+    Run refused = update(file, "--apply");
+    refused.failsWith("Nothing was stored");
+    assertThat(refused.err()).contains("object " + parts.getFirst().id() + " has changed");
+
+    db.history().undo(recount);
+    setCount(parts.getLast(), 8);
+    update(file, "--apply").succeeds();
+    assertThat(saved().getFirst().kg).isEqualTo(13);
+    assertThat(saved().getLast().count).isEqualTo(8);
+  }
+
+  private long setCount(Ref<Part> part, int count) {
+    return db.write(tx -> tx.modify(part, p -> new Part(p.tag, p.kg, count, p.span, p.material)));
+  }
+
+  private List<Part> saved() {
+    return db.read(view -> view.getAll(parts));
+  }
+
+  private Path edited(UnaryOperator<String> edit) throws IOException {
+    Path file = folder.resolve("parts.csv");
+    query("--select", "tag,kg,count", "--csv", file).succeeds();
+    return Files.writeString(file, edit.apply(Files.readString(file)));
+  }
+
+  private Run query(Object... options) {
+    return keelson("query", "hull", "parts", List.of(options), cluster);
+  }
+
+  private Run update(Path file, String... options) {
+    return keelson("update", file, List.of(options), cluster);
+  }
+}

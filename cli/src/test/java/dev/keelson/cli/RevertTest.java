@@ -1,0 +1,134 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Sum;
+import dev.keelson.objects.Table;
+import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One command takes back an author's commits, and keeps what others did meanwhile. */
+class RevertTest {
+  record Part(int kg, String status) {}
+
+  private static final KeyIndex<Part, Integer> BY_KG = KeyIndex.of(Part.class, "kg", Integer.class);
+
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  final Keelson ann = Keelson.of(database.connect(database.options().withName("ann")));
+  final Keelson script = Keelson.of(database.connect(database.options().withName("script")));
+  final String cluster = "--cluster=" + String.join(",", database.options().addresses());
+  final Table<Part> table = ann.update(tx -> tx.createTable(Part.class, BY_KG));
+  final Sum weight = ann.update(tx -> tx.createSum());
+  final List<Ref<Part>> parts =
+      ann.update(
+          tx -> IntStream.range(0, 8).mapToObj(_ -> table.create(tx, new Part(0, "new"))).toList());
+  final long start = ann.history().newest();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theResultIsAsIfTheScriptHadNeverRun(int seed) {
+    Random random = new Random(seed);
+    List<Part> expected = new ArrayList<>(saved());
+    for (int step = 0; step < 40; step++) {
+      int n = random.nextInt(parts.size());
+      String status = "step " + step;
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          ann.write(tx -> tx.modify(parts.get(n), part -> new Part(part.kg, status)));
+          expected.set(n, new Part(0, status));
+        }
+        case 1 -> script.write(tx -> table.create(tx, new Part(n, status)));
+        default -> setKg(script, parts.get(n), random.nextInt(1, 4));
+      }
+    }
+    List<Part> spoiled = saved();
+    assertThat(revert().succeeds()).contains("kg: ", "goes", "--apply");
+    assertThat(saved()).isEqualTo(spoiled);
+
+    revert("--apply").succeeds();
+    assertThat(saved()).isEqualTo(expected);
+    assertThat(ann.<Long>read(weight::get)).isZero();
+    assertThat(ann.<List<Ref<Part>>>read(view -> table.range(view, BY_KG, null, null).toList()))
+        .containsExactlyInAnyOrderElementsOf(parts);
+    revert("--apply").exitsWith(1);
+
+    ann.history().undo(ann.history().newest());
+    assertThat(saved()).isEqualTo(spoiled);
+  }
+
+  @Test
+  void aFieldThatWasChangedAgainIsAConflictAndCanBeKept() {
+    setKg(script, parts.get(0), 20);
+    setKg(script, parts.get(0), 30);
+    setKg(script, parts.get(1), 5);
+    setKg(ann, parts.get(0), 20);
+
+    Run refused = revert("--apply");
+    refused.failsWith("--keep-conflicts");
+    assertThat(refused.out()).contains("Conflict: object " + parts.get(0).id() + ", kg");
+    assertThat(saved().get(1).kg).isEqualTo(5);
+
+    revert("--apply", "--keep-conflicts").succeeds();
+    assertThat(saved()).extracting(Part::kg).startsWith(20, 0);
+  }
+
+  @Test
+  void aDeletedObjectReturnsAndOneThatAColleagueHasBuiltOnIsInTheWay() {
+    long deletion = script.write(tx -> tx.delete(parts.get(0)));
+    Ref<Part> added = script.update(tx -> table.create(tx, new Part(1, "new")));
+    setKg(ann, added, 2);
+
+    revert("--apply").failsWith("object " + added.id());
+    revert("--apply", "--until", deletion).succeeds();
+    assertThat(saved()).hasSize(8);
+  }
+
+  @Test
+  void theLogAndABackupCanBeLimitedToASpan(@TempDir Path folder) {
+    long first = setKg(script, parts.get(0), 1);
+    long second = setKg(ann, parts.get(0), 2);
+    setKg(script, parts.get(0), 3);
+
+    assertThat(
+            keelson("log", "--author=script", "--since", start, "--until", second, cluster)
+                .succeeds()
+                .lines())
+        .singleElement()
+        .asString()
+        .startsWith(first + " ");
+    assertThat(keelson("log", parts.get(0).id(), "--author=script", cluster).succeeds().lines())
+        .hasSize(2);
+    Path file = folder.resolve("then");
+    keelson("backup", file, "--at", first, cluster).succeeds();
+    assertThat(keelson("backup", "verify", file).succeeds()).contains("at commit " + first + ",");
+  }
+
+  private long setKg(Keelson db, Ref<Part> ref, int kg) {
+    return db.write(
+        tx -> {
+          weight.add(tx, kg - tx.get(ref).kg);
+          tx.modify(ref, part -> new Part(kg, part.status));
+        });
+  }
+
+  private List<Part> saved() {
+    return ann.read(view -> view.getAll(parts));
+  }
+
+  private Run revert(Object... options) {
+    return keelson("revert", "--author=script", "--since", start, List.of(options), cluster);
+  }
+}
