@@ -1,5 +1,9 @@
 package dev.keelson.client.internal.editing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.protocol.Limits;
+import java.util.stream.Collectors;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
@@ -161,6 +165,13 @@ final class Saver {
     }
   }
 
+  /** As many distinct ones as an ordinary message holds, one a line. */
+  private static String labelsOf(EditLog log) {
+    String all = log.edits().stream().map(RecordedEdit::label).distinct().collect(Collectors.joining("\n"));
+    String cut = all.length() > Limits.MESSAGE_CHARS ? all.substring(0, Limits.MESSAGE_CHARS - 3) + "..." : all;
+    return new String(cut.getBytes(UTF_8), UTF_8); // Half of a surrogate pair is no text.
+  }
+
   private boolean attempt(
       Tx tx, EditLog log, Changes changes, @Nullable Consumer<Transaction> last) {
     outcomes.onLost();
@@ -195,7 +206,8 @@ final class Saver {
     }
     tx.finish(new Changes());
     state.keeper.completeSave(tx);
-    tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
+    String messages = log.size.messagesAnd(tx.message());
+    tx.setJoinedMessage(messages.isEmpty() ? labelsOf(log) : messages);
     SaveAttempt save =
         new SaveAttempt(
             tx.snapshot(),
