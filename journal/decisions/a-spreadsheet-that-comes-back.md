@@ -1,0 +1,30 @@
+# A spreadsheet that comes back
+
+**This holds.**
+
+A model that tried 0.6.0 as a firm's lead developer could not find a part by its tag without a program, and could not take an edited CSV back. `keelson query` and `keelson update` are the answer. The options below were judged by reasoning. No other design was built.
+
+## Which cells did the user change?
+
+| option | verdict |
+|---|---|
+| Compare the file with the present objects | A colleague's later change looks like the user's edit, and is undone |
+| A digest of each row in the file | Cannot tell an edited row from an untouched one once its object has changed. One colleague would block a file of 400,000 rows. Deleting a column breaks it |
+| **Each row names its object and the query's commit, and the history gives the old values** | Chosen. The file stays small, and untouched rows never matter |
+
+Rows are matched by id and not by a key's value, so a user can change the key itself.
+
+## Spreadsheets change what nobody touched
+
+- **Text** that looks like a number, a date or a formula already got an apostrophe in exports. It comes back with it.
+- **Numbers** are saved as shown, with 10 to 15 digits, or 6 with an exponent. Writing long ones as text would be exact, but `SUM` would then skip them without a word. So a cell counts as untouched if it is such a rounding of the old value. The price is that this very rounding cannot be stored, except as text.
+- **A legacy encoding** turns letters into `?` or look-alikes, and can leave valid UTF-8. The first heading has a sign that no such encoding has, so the file says whether it survived.
+- **The separator** is whatever follows that heading. Nothing is detected by counting.
+- **`1,250`** is refused unless its sign is the decimal one that goes with the separator.
+
+A writer for semicolons was turned down. Where commas separate, a spreadsheet would then split quoted text, and could find a formula in it.
+
+## Left
+
+- A cell's kind comes from its old value, since the database has no schema. A misspelled enum constant is stored.
+- The object page does not search by key. It would need the index's key format a second time, in JavaScript, or a node that knows tables.

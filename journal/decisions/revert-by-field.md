@@ -1,0 +1,17 @@
+# A revert is one transaction of undos that merge by field
+
+**This holds.**
+
+In a model's trial of 0.6.0, ten edits by a colleague blocked the undo of 10 commits in 100, and left 4,030 wrong weights. `keelson revert` runs the undos of an author's commits, newest first, and gives their records to the merge that editing sessions use. Sets, indexes, sums and roots go back as in any undo.
+
+These were judged by reasoning. No other design was built.
+
+| question | chosen | instead |
+|---|---|---|
+| One transaction, or one for each commit? | One. The dry run is then the same code, ended before its commit, and a crash leaves nothing half done | Several would have no limit of size. [An undo in parts](an-undo-in-parts.md) gave wrong results |
+| A field that both changed | Nothing is stored, until the operator gives `--keep-conflicts` | Reverting the rest at once can break a rule between objects, such as a total, with nobody asked |
+| A created object or an entry that has changed | Refused | Keeping the object while its entries go would hide it |
+
+**A trap.** The script sets 20 and then 30, and a colleague sets 20. The second commit conflicts, and the first then finds its own value and would revert it. So a field that has conflicted once stays.
+
+A sum remembers its last 1,000 undos, and beyond them the history's messages are searched. A revert's message names its span, and counts as an undo of every commit in it.
