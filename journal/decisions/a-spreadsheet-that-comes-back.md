@@ -20,7 +20,8 @@ Rows are matched by id and not by a key's value, so a user can change the key it
 - **Numbers** are saved as shown, with 10 to 15 digits, or 6 with an exponent. Writing long ones as text would be exact, but `SUM` would then skip them without a word. So a cell counts as untouched if it is such a rounding of the old value. The price is that this very rounding cannot be stored, except as text.
 - **A legacy encoding** turns letters into `?` or look-alikes, and can leave valid UTF-8. The first heading has a sign that no such encoding has, so the file says whether it survived.
 - **The separator** is whatever follows that heading. Nothing is detected by counting.
-- **`1,250`** is refused unless its sign is the decimal one that goes with the separator.
+- **The decimal sign.** At first it was taken from the separator. An independent model tester then had German LibreOffice read an untouched `12.345` as 12345, in 383 cells of 3,010 rows, and `update` stored them. The second heading is now the number 1234.567. If it comes back changed the file is refused, and otherwise it gives the sign. `1,250` is refused unless that is its sign.
+- **Past 15 digits** LibreOffice rounds several times, which the same tester found in 80 cells. The fifteenth digit may now be off by one.
 
 A writer for semicolons was turned down. Where commas separate, a spreadsheet would then split quoted text, and could find a formula in it.
 

@@ -105,7 +105,7 @@ class QueryAndUpdateTest {
                         .replace(',', ';')
                         .replace("0.30000000000000004", "0,3")
                         .replace("1234.56789012345", "1234,56789")
-                        .replace("12.0", "12,125")
+                        .replace("1234.567;", "1234,567;").replace("12.0", "12,125")
                         .replace("\"$row ✓\"", "$row ✓")
                         .replace("\r\n", ";;\n")
                     + "\n;;;\n");
@@ -126,6 +126,7 @@ class QueryAndUpdateTest {
         "rib|007|007",
         "count|cuont|such a field",
         "✓|?|UTF-8",
+        "1234.567,|1234567,|--decimal-comma",
         "@|x|cannot be added",
       })
   void aFileThatDoesNotFitStoresNothing(String old, String edit, String words) throws IOException {
@@ -136,6 +137,14 @@ class QueryAndUpdateTest {
       assertThat(run.err()).contains(words);
     }
     assertThat(db.history().newest()).isEqualTo(newest);
+  }
+
+  @Test
+  void aFileWithDecimalCommasComesBackUnchanged() {
+    Path file = folder.resolve("commas.csv");
+    query("--csv", file, "--decimal-comma").succeeds();
+    assertThat(file).content(StandardCharsets.UTF_8).contains("\"12,0\"");
+    assertThat(update(file).succeeds()).contains("No cell");
   }
 
   @Test

@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A cell as a spreadsheet has saved it, in a file with this separator. */
-record Cell(String saved, char separator) {
+/** A cell as a spreadsheet has saved it, in a file with this decimal sign. */
+record Cell(String saved, char decimalSign) {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d{1,400}([.,]\\d{0,400})?|[.,]\\d{1,400})([eE][-+]?\\d{1,3})?");
 
@@ -46,7 +46,7 @@ record Cell(String saved, char separator) {
           && (saved.startsWith("'") ? shown.compareTo(exact) == 0 : isRounding(shown, exact));
     }
     String text = value.isTextual() ? value.textValue() : LineWriter.json(value);
-    return withOneKindOfBreak(CsvWriter.textOf(saved)).equals(withOneKindOfBreak(text));
+    return asSpreadsheetsKeep(CsvWriter.textOf(saved)).equals(asSpreadsheetsKeep(text));
   }
 
   /** Its value, for a field that holds values like this one. */
@@ -73,8 +73,7 @@ record Cell(String saved, char separator) {
       throw new MisfitException(
           "it must be a plain number. The spreadsheet may have formatted it, or taken it for a date");
     }
-    boolean isOwnDecimalSign = separator == (text.contains(",") ? ';' : ',');
-    if (AMBIGUOUS.matcher(text).matches() && !isOwnDecimalSign) {
+    if (AMBIGUOUS.matcher(text).matches() && text.indexOf(decimalSign) < 0) {
       throw new MisfitException(
           "its sign may separate thousands. Leave that out, or write a fourth decimal");
     } else if (!model.isIntegralNumber()) {
@@ -116,13 +115,15 @@ record Cell(String saved, char separator) {
     int wholeDigits = exact.precision() - exact.scale();
     boolean needsExponent = wholeDigits > 11 || wholeDigits < -3;
     int fewest = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
-    return shown.compareTo(exact) == 0
+    // Past 15 digits it rounds several times, so even the fifteenth may be off.
+    BigDecimal slack = exact.stripTrailingZeros().precision() > 15 ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15) : BigDecimal.ZERO;
+    return shown.subtract(exact).abs().compareTo(slack) <= 0
         || IntStream.rangeClosed(fewest, 15)
             .mapToObj(digits -> exact.round(new MathContext(digits, RoundingMode.HALF_UP)))
             .anyMatch(rounded -> rounded.compareTo(shown) == 0);
   }
 
-  private static String withOneKindOfBreak(String text) {
-    return text.replace("\r\n", "\n").replace('\r', '\n');
+  private static String asSpreadsheetsKeep(String text) {
+    return text.replace("\0", "").replace("\r\n", "\n").replace('\r', '\n');
   }
 }

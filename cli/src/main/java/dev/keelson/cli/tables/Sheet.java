@@ -12,6 +12,11 @@ import dev.keelson.cli.transfer.CsvWriter;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +32,13 @@ import java.util.regex.Pattern;
 /**
  * A query's rows as a CSV file that can come back from a spreadsheet. The first cell of a row is
  * {@code ID@COMMIT}: its object, and the commit as of which it was written.
- *
- * @param separator as the file has it after its first heading
+ The second column is empty, and its heading is a number that shows how the spreadsheet has read and written numbers.
  */
-public record Sheet(char separator, List<Column> columns, List<Line> lines) {
+public record Sheet(char decimalSign, List<Column> columns, List<Line> lines) {
   /** No older character set has its last sign, so a file that has lost others has lost this one. */
   private static final String HEADING = "$row \u2713";
+
+  private static final BigDecimal SAMPLE = new BigDecimal("1234.567");
 
   private static final Pattern START =
       Pattern.compile("[\\s,;\"\uFEFF]*?\"?" + Pattern.quote("$row ") + "(.)\"?([^\\w\\r\\n\"])?");
@@ -45,12 +51,12 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
    */
   record Line(int number, long id, long commit, List<String> cells) {}
 
-  public static void write(Rows rows, long commit, Writer text) throws IOException {
-    try (CsvWriter out = new CsvWriter(text)) {
-      out.write(TextNode.valueOf(HEADING), rows.names().stream().map(TextNode::valueOf).toList());
+  public static void write(Rows rows, long commit, char decimalSign, Writer text) throws IOException {
+    try (CsvWriter out = new CsvWriter(text, decimalSign)) {
+      out.write(TextNode.valueOf(HEADING), Stream.<JsonNode>concat(Stream.of(DecimalNode.valueOf(SAMPLE)), rows.names().stream().map(TextNode::valueOf)).toList());
       for (Iterator<Rows.Row> each = rows.stream().iterator(); each.hasNext(); ) {
         Rows.Row row = each.next();
-        out.write(TextNode.valueOf(row.id() + "@" + commit), row.values());
+        out.write(TextNode.valueOf(row.id() + "@" + commit), Stream.concat(Stream.of(NullNode.getInstance()), row.values().stream()).toList());
       }
     }
   }
@@ -68,7 +74,7 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
     Matcher start = START.matcher(text);
     if (!start.lookingAt() || start.group(2) == null) {
       throw new CommandException(
-          "%s does not begin with the heading \"%s\" and a separator. Edit a file from `keelson query --csv`, and keep its first row and column."
+          "%s does not begin with the heading \"%s\" and a separator. Edit a file from `keelson query --csv`, and keep its first row and two columns."
               .formatted(file, HEADING));
     } else if (!HEADING.endsWith(start.group(1))) {
       throw notUtf8(file);
@@ -80,13 +86,13 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
             .with(CsvParser.Feature.WRAP_AS_ARRAY)
             .with(CsvSchema.emptySchema().withColumnSeparator(separator))
             .readValues(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
-      return of(separator, rows.readAll());
+      return of(rows.readAll());
     } catch (JsonProcessingException e) {
       throw new CommandException(file + " is not valid CSV: " + e.getOriginalMessage());
     }
   }
 
-  private static Sheet of(char separator, List<List<String>> rows) {
+  private static Sheet of(List<List<String>> rows) {
     int first = 0;
     while (isBlank(rows.get(first))) {
       first++;
@@ -95,8 +101,14 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
     if (!headings.getFirst().equals(HEADING)) {
       throw new CommandException("The column \"" + HEADING + "\" must be the first.");
     }
+    String sample = headings.size() > 1 ? headings.get(1) : "";
+    if (!sample.replace(',', '.').equals(SAMPLE.toString())) {
+      throw new CommandException(
+          "The second heading was %s, and is now \"%.40s\". Keep that column. If the spreadsheet has changed it, it has misread other numbers too: query again, with or without --decimal-comma."
+              .formatted(SAMPLE, sample));
+    }
     List<Integer> places = new ArrayList<>();
-    for (int place = 1; place < headings.size(); place++) {
+    for (int place = 2; place < headings.size(); place++) {
       if (!headings.get(place).isEmpty()) {
         places.add(place);
       }
@@ -118,7 +130,7 @@ public record Sheet(char separator, List<Column> columns, List<Line> lines) {
         lines.add(line);
       }
     }
-    return new Sheet(separator, columns, lines);
+    return new Sheet(sample.contains(",") ? ',' : '.', columns, lines);
   }
 
   private static Line lineOf(int number, List<String> row, List<Integer> places) {

@@ -154,7 +154,7 @@ public final class SheetChanges {
   }
 
   private Cell cell(Sheet.Line line, int column) {
-    return new Cell(line.cells().get(column), sheet.separator());
+    return new Cell(line.cells().get(column), sheet.decimalSign());
   }
 
   private static boolean isEmpty(JsonNode value) {

@@ -23,7 +23,7 @@ final class CsvTable {
   /** Reads the objects twice, first for the columns. Returns the number of rows. */
   static long write(SelectedObjects objects, Writer text) throws IOException {
     Set<String> fields = fieldsOf(objects);
-    try (CsvWriter out = new CsvWriter(text)) {
+    try (CsvWriter out = new CsvWriter(text, '.')) {
       out.write(
           TextNode.valueOf("$id"),
           fields.stream().map(field -> TextNode.valueOf(LineWriter.escaped(field))).toList());

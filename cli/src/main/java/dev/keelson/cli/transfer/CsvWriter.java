@@ -53,7 +53,10 @@ public final class CsvWriter implements Closeable {
   private final Writer text;
   private final JsonGenerator out;
 
-  public CsvWriter(Writer text) throws IOException {
+  private final char decimalSign;
+
+  public CsvWriter(Writer text, char decimalSign) throws IOException {
+    this.decimalSign = decimalSign;
     this.text = text;
     text.write(BYTE_ORDER_MARK);
     out = CSV.createGenerator(text);
@@ -92,7 +95,8 @@ public final class CsvWriter implements Closeable {
     } else if (Document.isReference(value)) {
       out.writeNumber(Document.target(value));
     } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
-      out.writeRawValue(value.numberValue().toString());
+      String number = value.numberValue().toString().replace('.', decimalSign);
+      out.writeRawValue(number.contains(",") ? '"' + number + '"' : number);
     } else {
       out.writeString(withInnerApostrophes(LineWriter.json(value)));
     }

@@ -98,6 +98,9 @@ public final class QueryCommand extends Subcommand {
       description = "Make a file for a spreadsheet, which `keelson update` takes back.")
   private @Nullable Path csv;
 
+  @Option(names = "--decimal-comma", description = "In that file, write 1,5 for 1.5.")
+  private boolean hasDecimalComma;
+
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -147,10 +150,10 @@ public final class QueryCommand extends Subcommand {
     return from.isEmpty() && to.isEmpty() ? table.all() : table.range(from, to);
   }
 
-  private static void writeSheet(Rows rows, long commit, Path file) throws IOException {
+  private void writeSheet(Rows rows, long commit, Path file) throws IOException {
     Writer text = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
     try (text) {
-      Sheet.write(rows, commit, text);
+      Sheet.write(rows, commit, hasDecimalComma ? ',' : '.', text);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;
