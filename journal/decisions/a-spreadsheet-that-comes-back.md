@@ -27,5 +27,5 @@ A writer for semicolons was turned down. Where commas separate, a spreadsheet wo
 
 ## Left
 
-- A cell's kind comes from its old value, since the database has no schema. A misspelled enum constant is stored.
+- A cell's kind comes from its old value, since the database has no schema. A misspelled enum constant is stored, and so is 200 in a `byte`. The tester also stored a fraction in an `int` and an empty text in an enum, since any row served as the model. Only rows of the same type do now, also for emptying a cell.
 - The object page does not search by key. It would need the index's key format a second time, in JavaScript, or a node that knows tables.

@@ -14,4 +14,6 @@ These were judged by reasoning. No other design was built.
 
 **A trap.** The script sets 20 and then 30, and a colleague sets 20. The second commit conflicts, and the first then finds its own value and would revert it. So a field that has conflicted once stays.
 
+Values are compared, and not versions, as in an undo. An independent model tester showed what follows: a colleague who changes a field and sets it back to the script's value causes no conflict. Seeing that would take each object's versions, one round trip after another.
+
 A sum remembers its last 1,000 undos, and beyond them the history's messages are searched. A revert's message names its span, and counts as an undo of every commit in it.

@@ -124,6 +124,7 @@ class QueryAndUpdateTest {
         "12.0,1|12.0|fewer cells",
         "12.0,1|12.0,1,9|no heading",
         "rib|007|007",
+        "12.0,1|,1|when it is empty",
         "count|cuont|such a field",
         "✓|?|UTF-8",
         "1234.567,|1234567,|--decimal-comma",

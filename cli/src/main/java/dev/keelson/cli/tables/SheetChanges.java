@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -29,11 +31,16 @@ public final class SheetChanges {
   /** A row with edited cells, and its object as the sheet was given it. */
   private record Edited(Sheet.Line line, byte[] stored, Document value, List<Integer> columns) {}
 
+  private record Field(String type, int column) {}
+
   private final Sheet sheet;
   private final List<Edited> edited = new ArrayList<>();
 
-  /** By column, a value that shows what kind an empty cell's field holds. */
-  private final Map<Integer, JsonNode> models = new HashMap<>();
+  /** The database has no schema, so other objects show what a field can hold. */
+  private final Map<Field, JsonNode> models = new HashMap<>();
+
+  /** Likewise what stands for an empty cell: null, or an empty text. */
+  private final Map<Field, Set<JsonNode>> blanks = new HashMap<>();
 
   private final List<Change> changes = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
@@ -111,9 +118,12 @@ public final class SheetChanges {
     List<Integer> changed = new ArrayList<>();
     for (int i = 0; i < sheet.columns().size(); i++) {
       JsonNode given = sheet.columns().get(i).valueIn(value.fields(), then);
+      Field field = new Field(value.type(), i);
       if (!isEmpty(given)) {
-        // A whole number is no model for a column that also has fractions.
-        models.merge(i, given, (one, other) -> one.isIntegralNumber() ? other : one);
+        models.putIfAbsent(field, given);
+      }
+      if (given.isNull() || "".equals(given.textValue())) {
+        blanks.computeIfAbsent(field, _ -> new HashSet<>()).add(given);
       }
       if (!cell(line, i).shows(given)) {
         changed.add(i);
@@ -145,12 +155,19 @@ public final class SheetChanges {
   private JsonNode newValue(Edited row, int column, JsonNode from) throws Cell.MisfitException {
     if (sheet.columns().get(column).isOfAnotherObject(row.value.fields())) {
       throw new Cell.MisfitException("the column is another object's");
-    } else if (!(models.get(column) instanceof JsonNode model)) {
-      throw new Cell.MisfitException("no object in the file has a value in such a field");
-    } else {
-      boolean needsModel = isEmpty(from) || (from.isIntegralNumber() && model.isFloatingPointNumber());
-      return cell(row.line, column).valueLike(needsModel ? model : from);
     }
+    Field field = new Field(row.value.type(), column);
+    Cell cell = cell(row.line, column);
+    if (cell.saved().isEmpty()) {
+      Set<JsonNode> known = blanks.getOrDefault(field, Set.of());
+      if (known.size() != 1) {
+        throw new Cell.MisfitException("the file's other objects do not show how that field is stored when it is empty");
+      }
+      return known.iterator().next();
+    } else if (models.get(field) instanceof JsonNode model) {
+      return cell.valueLike(isEmpty(from) ? model : from);
+    }
+    throw new Cell.MisfitException("no object of its type in the file has a value in such a field");
   }
 
   private Cell cell(Sheet.Line line, int column) {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
         """
 
         It lists the changes, and stores them only with --apply: all in one commit, which `undo`
-        can take back. A field that somebody has changed again is a conflict.""")
+        can take back. A field that no longer has the author's value is a conflict.""")
 public final class RevertCommand extends Subcommand {
   @Option(names = "--author", required = true, description = "As `keelson log` shows the name.")
   private String author;
