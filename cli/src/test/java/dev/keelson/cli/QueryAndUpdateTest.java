@@ -103,7 +103,7 @@ class QueryAndUpdateTest {
             text ->
                 text.replace("\uFEFF", ";;\r\n")
                         .replace(',', ';')
-                        .replace("0.30000000000000004", "0,3")
+                        .replace("0.30000000000000004", "3,00E-01")
                         .replace("1234.56789012345", "1234,56789")
                         .replace("1234.567;", "1234,567;").replace("12.0", "12,125")
                         .replace("\"$row ✓\"", "$row ✓")

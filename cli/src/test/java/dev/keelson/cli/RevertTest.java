@@ -86,6 +86,17 @@ class RevertTest {
   }
 
   @Test
+  void aCommitThatAColleagueHasUndoneIsLeftOut() {
+    setKg(script, parts.get(0), 5);
+    ann.history().undo(setKg(script, parts.get(1), 7));
+    ann.history().undo(ann.history().undo(setKg(script, parts.get(2), 9)));
+
+    assertThat(revert("--apply").succeeds()).contains("undone already", "Sum " + weight.id());
+    assertThat(saved()).extracting(Part::kg).containsOnly(0);
+    assertThat(ann.<Long>read(weight::get)).isZero();
+  }
+
+  @Test
   void aDeletedObjectReturnsAndOneThatAColleagueHasBuiltOnIsInTheWay() {
     long deletion = script.write(tx -> tx.delete(parts.get(0)));
     Ref<Part> added = script.update(tx -> table.create(tx, new Part(1, "new")));

@@ -56,6 +56,9 @@ record Cell(String saved, char decimalSign) {
       if (model.textValue().length() >= MOST_CHARACTERS) {
         throw new MisfitException("its text is too long for a spreadsheet. Delete the column");
       }
+      if (saved.matches("#[\\p{Lu}/0]+[!?]|#N/?[AVD]")) {
+ throw new MisfitException("it is a formula's error");
+}
       return TextNode.valueOf(text);
     } else if (model.isBoolean()) {
       if (!text.matches("(?i)true|false")) {
@@ -109,12 +112,13 @@ record Cell(String saved, char decimalSign) {
 
   /**
    * A spreadsheet saves a number as it shows it: with 10 to 15 digits, counting any zeros before
-   * them, or with 6 if it needs an exponent.
+   * them, with 6 if it needs an exponent, and with 3 if it was given one.
    */
-  private static boolean isRounding(BigDecimal shown, BigDecimal exact) {
+  private boolean isRounding(BigDecimal shown, BigDecimal exact) {
     int wholeDigits = exact.precision() - exact.scale();
     boolean needsExponent = wholeDigits > 11 || wholeDigits < -3;
-    int fewest = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
+    int plainDigits = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
+    int fewest = saved.matches(".*[eE].*") ? Math.max(3, shown.precision()) : plainDigits;
     // Past 15 digits it rounds several times, so even the fifteenth may be off.
     BigDecimal slack = exact.stripTrailingZeros().precision() > 15 ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15) : BigDecimal.ZERO;
     return shown.subtract(exact).abs().compareTo(slack) <= 0

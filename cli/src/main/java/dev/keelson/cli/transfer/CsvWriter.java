@@ -37,18 +37,20 @@ public final class CsvWriter implements Closeable {
               "['\\t\\r\\n]",
               // A formula or an error, also after blanks or in full-width signs.
               "[\\p{Z}\\p{C}]*+[-=+@#\\uFF1D\\uFF0B\\uFF0D\\uFF20]",
-              "\\s*+(?:true|false)\\s*+\\z"),
-          Pattern.CASE_INSENSITIVE);
+              // True and false, which a spreadsheet knows in its own language.
+              "\\s*+(?:true|false|wahr|falsch|vrai|faux|vero|falso|verdadero|verdadeiro|waar|onwaar|sant|falskt|sann|usann|sand|falsk|tosi|epätosi|prawda|fałsz|pravda|nepravda|igaz|hamis|doğru|yanlış|истина|ложь)\\s*+\\z"),
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
+  private static final String BEFORE_FORMULA =
+      "(?='|[\\p{Z}\\p{C}\"&&[^\\t\\r\\n]]*+[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20])";
 
   /**
    * Where the list separator is a semicolon, as in much of Europe, a spreadsheet ignores our
    * quotes. It then starts a cell after each of these, and this matches those before a formula.
    */
-  private static final Pattern BREAK_BEFORE_FORMULA =
-      Pattern.compile(
-          "[;\\t\\r\\n](?='|[\\p{Z}\\p{C}\"&&[^\\t\\r\\n]]*+[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
+  private static final Pattern BREAK_BEFORE_FORMULA = Pattern.compile("[;\\t\\r\\n]" + BEFORE_FORMULA);
 
-  private static final Pattern ADDED_APOSTROPHE = Pattern.compile("(\\A|[;\\t\\r\\n])'");
+  private static final Pattern ADDED_APOSTROPHE = Pattern.compile("\\A'|(?<=[;\\t\\r\\n])'" + BEFORE_FORMULA);
 
   private final Writer text;
   private final JsonGenerator out;
@@ -65,7 +67,7 @@ public final class CsvWriter implements Closeable {
 
   /** The text that a cell stands for, without the apostrophes that protect it. */
   public static String textOf(String cell) {
-    return ADDED_APOSTROPHE.matcher(cell).replaceAll("$1");
+    return ADDED_APOSTROPHE.matcher(cell).replaceAll("");
   }
 
   /** Writes a row. */

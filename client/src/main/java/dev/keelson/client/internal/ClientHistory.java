@@ -180,8 +180,8 @@ final class ClientHistory implements History {
       objects += changes.size();
       if (!steps.isEmpty() && (objects > Limits.TRANSACTION_WRITES || bytes > Limits.TRANSACTION_BYTES)) {
         throw new LimitExceededException(
-            "These commits wrote more than one transaction can. Nothing was changed. Revert those after commit %d first."
-                .formatted(commit));
+            "These commits wrote more than one transaction can. Nothing was changed. Revert them in turn, first with --since %d and then with --until %d."
+                .formatted(commit, commit));
       }
       Undo undo =
           UndoPlan.ofPlainCommit(

@@ -5,6 +5,7 @@ import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.objects.Document;
@@ -85,10 +86,11 @@ final class FieldReverts implements Revert.Merge {
     found.forEach(
         (id, old) -> {
           byte[] next = tx.get(id);
-          if (Arrays.equals(old, next)) {
+          byte[] either = old == null ? next : old;
+ if (Arrays.equals(old, next) || (Membership.isInternal(either) && !Membership.isDefinition(either))) {
             return;
           }
-          String name = "Object %d, %s".formatted(id, ObjectNames.typeOf(old == null ? next : old));
+          String name = "Object %d, %s".formatted(id, ObjectNames.typeOf(either));
           if (recordIn(old) instanceof Document from && recordIn(next) instanceof Document to) {
             for (String field : new FieldMerge(List.of(), to, from).fields()) {
               if (!text(from, field).equals(text(to, field))) {

@@ -14,6 +14,11 @@ import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.txn.DryRun;
 import dev.keelson.client.internal.work.Revert;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import dev.keelson.client.internal.table.UndoCommits;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -63,21 +68,39 @@ public final class RevertCommand extends Subcommand {
     try (Database database = connection.connect()) {
       UnfinishedRestore.refuse(database);
       History history = database.history();
-      long after = since.commitOrStartIn(history);
-      long last = until.commitIn(history);
-      List<Long> commits =
-          history
-              .commitsAfter(after)
-              .takeWhile(commit -> commit.number() <= last)
-              .filter(commit -> commit.author().equals(author))
-              .map(Commit::number)
-              .toList();
+      List<Long> commits = standingCommits(history, since.commitOrStartIn(history), until.commitIn(history));
       if (commits.isEmpty()) {
-        throw new CommandException("\"" + author + "\" made no commit in that span.");
+        throw new CommandException("\"" + author + "\" has no commit to revert in that span.");
       }
       revert(database, commits);
     }
     return 0;
+  }
+
+  /** A commit and its undo cancel out, whoever made the undo. */
+  private List<Long> standingCommits(History history, long after, long last) {
+    SequencedSet<Long> standing = new TreeSet<>();
+    Map<Long, Long> toggles = new HashMap<>();
+    history
+        .commitsAfter(after)
+        .forEach(
+            commit -> {
+              long undone = UndoCommits.undoneBy(commit.message());
+              if (toggles.get(undone) instanceof Long original) {
+                toggles.put(commit.number(), original);
+                if (!standing.remove(original)) {
+                  standing.add(original);
+                }
+              } else if (commit.number() <= last && commit.author().equals(author)) {
+                toggles.put(commit.number(), commit.number());
+                standing.add(commit.number());
+              }
+            });
+    new TreeSet<>(toggles.values())
+        .stream()
+            .filter(commit -> !standing.contains(commit))
+            .forEach(commit -> out().printf("Commit %d has been undone already.%n", commit));
+    return List.copyOf(standing);
   }
 
   private void revert(Database database, List<Long> commits) {
@@ -100,6 +123,7 @@ public final class RevertCommand extends Subcommand {
                       }
                     }));
     changes.forEach(line -> out().println(printable(line)));
+    revert.structures().forEach(name -> out().println(printable(name + ": goes back")));
     conflicts.forEach(line -> out().println(printable("Conflict: " + line)));
     String span =
         String.format(

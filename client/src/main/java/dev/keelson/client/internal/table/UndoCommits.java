@@ -20,7 +20,15 @@ public final class UndoCommits {
 
   private static final Pattern REVERT = Pattern.compile("Revert commits (\\d{1,18}) to (\\d{1,18}) by ");
 
+  private static final Pattern UNDO = Pattern.compile(MESSAGE + "(\\d{1,18})");
+
   private UndoCommits() {}
+
+  /** The commit that an undo's message names, or 0 for any other message. */
+  public static long undoneBy(String message) {
+    Matcher undo = UNDO.matcher(message);
+    return undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+  }
 
   /** The message of a commit that takes back an author's commits from one to another. */
   public static String messageOfRevert(long first, long last, String author) {

@@ -157,6 +157,15 @@ public final class Undo implements Function<Tx, Boolean> {
     return wasUndo;
   }
 
+  /** Names what it changes besides ordinary objects: roots, sums, indexes and sets. */
+  public Stream<String> structures() {
+    return Stream.of(
+            roots.stream().map(root -> "Root \"" + root.name + '"'),
+            Stream.concat(createdSums.stream(), additions.stream()).map(sum -> "Sum " + sum.id),
+            indexes.stream().map(each -> each.index.type() + " " + each.index.root()))
+        .flatMap(names -> names);
+  }
+
   /** Whether the commit changed any of the application's roots. */
   public boolean changesRoots() {
     return !roots.isEmpty();

@@ -28,6 +28,11 @@ public final class Revert {
     this.newestFirst = newestFirst;
   }
 
+  /** See {@link Undo#structures}. */
+  public List<String> structures() {
+    return newestFirst.stream().flatMap(step -> step.undo.structures()).distinct().toList();
+  }
+
   /**
    * Nothing may be written after this.
    *

@@ -27,8 +27,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 public final class UndoPlan {
-  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
-
   private UndoPlan() {}
 
   /**
@@ -129,8 +127,7 @@ public final class UndoPlan {
     long commit = later;
     boolean isReversed = false;
     while (commit > earlier) {
-      Matcher undo = UNDO.matcher(messages.apply(commit));
-      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+      long undone = UndoCommits.undoneBy(messages.apply(commit));
       commit = undone < commit ? undone : 0;
       isReversed = !isReversed;
     }
