@@ -21,7 +21,7 @@ Rows are matched by id and not by a key's value, so a user can change the key it
 - **A legacy encoding** turns letters into `?` or look-alikes, and can leave valid UTF-8. The first heading has a sign that no such encoding has, so the file says whether it survived.
 - **The separator** is whatever follows that heading. Nothing is detected by counting.
 - **The decimal sign.** At first it was taken from the separator. An independent model tester then had German LibreOffice read an untouched `12.345` as 12345, in 383 cells of 3,010 rows, and `update` stored them. The second heading is now the number 1234.567. If it comes back changed the file is refused, and otherwise it gives the sign. `1,250` is refused unless that is its sign.
-- **A number that was written with an exponent** can come back with three digits: 3,768 cells in the tester's next run. That counts as a rounding too. So the list of roundings has grown twice, and Excel itself has not been tried.
+- **A number that was written with an exponent** can come back with three digits: 3,768 cells in the tester's next run. Counting that as a rounding then hid edits of such cells, so numbers within twenty digits of the point are now written without one. So the list of roundings has grown twice, and Excel itself has not been tried.
 - **Past 15 digits** LibreOffice rounds several times, which the same tester found in 80 cells. The fifteenth digit may now be off by one.
 
 A writer for semicolons was turned down. Where commas separate, a spreadsheet would then split quoted text, and could find a formula in it.

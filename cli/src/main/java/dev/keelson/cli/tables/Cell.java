@@ -114,14 +114,14 @@ record Cell(String saved, char decimalSign) {
    * A spreadsheet saves a number as it shows it: with 10 to 15 digits, counting any zeros before
    * them, with 6 if it needs an exponent, and with 3 if it was given one.
    */
-  private boolean isRounding(BigDecimal shown, BigDecimal exact) {
+  private static boolean isRounding(BigDecimal shown, BigDecimal exact) {
     int wholeDigits = exact.precision() - exact.scale();
     boolean needsExponent = wholeDigits > 11 || wholeDigits < -3;
     int plainDigits = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
-    int fewest = saved.matches(".*[eE].*") ? Math.max(3, shown.precision()) : plainDigits;
+    int fewest = CsvWriter.needsExponent(exact) ? 3 : plainDigits;
     // Past 15 digits it rounds several times, so even the fifteenth may be off.
     BigDecimal slack = exact.stripTrailingZeros().precision() > 15 ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15) : BigDecimal.ZERO;
-    return shown.subtract(exact).abs().compareTo(slack) <= 0
+    return (shown.signum() == 0 && Math.abs(exact.doubleValue()) < Double.MIN_NORMAL) || shown.subtract(exact).abs().compareTo(slack) <= 0
         || IntStream.rangeClosed(fewest, 15)
             .mapToObj(digits -> exact.round(new MathContext(digits, RoundingMode.HALF_UP)))
             .anyMatch(rounded -> rounded.compareTo(shown) == 0);

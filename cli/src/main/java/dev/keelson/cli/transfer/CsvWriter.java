@@ -10,6 +10,7 @@ import dev.keelson.objects.Document;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -70,6 +71,15 @@ public final class CsvWriter implements Closeable {
     return ADDED_APOSTROPHE.matcher(cell).replaceAll("");
   }
 
+  /** A spreadsheet shows only three digits in a cell that was given an exponent. */
+  public static boolean needsExponent(BigDecimal number) {
+    return Math.abs((long) number.precision() - number.scale()) > 20;
+  }
+
+  private static String digitsOf(BigDecimal number) {
+    return needsExponent(number) ? number.toString() : number.toPlainString();
+  }
+
   /** Writes a row. */
   public void write(JsonNode first, List<? extends JsonNode> others) throws IOException {
     out.writeStartArray();
@@ -97,7 +107,7 @@ public final class CsvWriter implements Closeable {
     } else if (Document.isReference(value)) {
       out.writeNumber(Document.target(value));
     } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
-      String number = value.numberValue().toString().replace('.', decimalSign);
+      String number = digitsOf(new BigDecimal(value.numberValue().toString())).replace('.', decimalSign);
       out.writeRawValue(number.contains(",") ? '"' + number + '"' : number);
     } else {
       out.writeString(withInnerApostrophes(LineWriter.json(value)));
