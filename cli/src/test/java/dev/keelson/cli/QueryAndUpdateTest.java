@@ -8,6 +8,8 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Table;
+import dev.keelson.objects.WrongTypeException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -168,6 +170,19 @@ class QueryAndUpdateTest {
     update(file, "--apply").succeeds();
     assertThat(saved().getFirst().kg).isEqualTo(13);
     assertThat(saved().getLast().count).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The database has no schema", withExceptions = WrongTypeException.class)
+  void aValueThatTheProgramCannotReadIsNotStored() throws IOException {
+    record Valve(byte turns) {}
+    Table<Valve> valves = db.update(tx -> tx.createTable(Valve.class));
+    Ref<Valve> valve = db.update(tx -> valves.create(tx, new Valve((byte) 7)));
+    Path file = folder.resolve("valves.csv");
+    keelson("query", valves.id(), "--csv", file, cluster).succeeds();
+    update(Files.writeString(file, Files.readString(file).replace(",,7", ",,200")), "--apply");
+
+    assertThat(db.<Valve>read(view -> view.get(valve)).turns).isEqualTo((byte) 7);
   }
 
   private long setCount(Ref<Part> part, int count) {
