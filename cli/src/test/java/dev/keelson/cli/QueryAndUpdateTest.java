@@ -9,7 +9,6 @@ import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Table;
 import dev.keelson.objects.WrongTypeException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table's members are found from the command line, and come back from a spreadsheet. */
 class QueryAndUpdateTest {
@@ -107,7 +107,8 @@ class QueryAndUpdateTest {
                         .replace(',', ';')
                         .replace("0.30000000000000004", "3,00E-01")
                         .replace("1234.56789012345", "1234,56789")
-                        .replace("1234.567;", "1234,567;").replace("12.0", "12,125")
+                        .replace("1234.567;", "1234,567;")
+                        .replace("12.0", "12,125")
                         .replace("\"$row ✓\"", "$row ✓")
                         .replace("\r\n", ";;\n")
                     + "\n;;;\n");

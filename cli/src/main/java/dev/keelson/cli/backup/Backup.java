@@ -100,8 +100,8 @@ public final class Backup {
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
       if (part.count() > 1) {
- var _ = admin.pins(); // Parts are for an admin, as this call is.
-}
+        var _ = admin.pins(); // Parts are for an admin, as this call is.
+      }
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       long since = sinceOf(earlier);
       if (since > commit) {

@@ -57,8 +57,8 @@ record Cell(String saved, char decimalSign) {
         throw new MisfitException("its text is too long for a spreadsheet. Delete the column");
       }
       if (saved.matches("#[\\p{Lu}/0]+[!?]|#N/?[AVD]")) {
- throw new MisfitException("it is a formula's error");
-}
+        throw new MisfitException("it is a formula's error");
+      }
       return TextNode.valueOf(text);
     } else if (model.isBoolean()) {
       if (!text.matches("(?i)true|false")) {
@@ -120,8 +120,12 @@ record Cell(String saved, char decimalSign) {
     int plainDigits = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
     int fewest = CsvWriter.needsExponent(exact) ? 3 : plainDigits;
     // Past 15 digits it rounds several times, so even the fifteenth may be off.
-    BigDecimal slack = exact.stripTrailingZeros().precision() > 15 ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15) : BigDecimal.ZERO;
-    return (shown.signum() == 0 && Math.abs(exact.doubleValue()) < Double.MIN_NORMAL) || shown.subtract(exact).abs().compareTo(slack) <= 0
+    BigDecimal slack =
+        exact.stripTrailingZeros().precision() > 15
+            ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15)
+            : BigDecimal.ZERO;
+    return (shown.signum() == 0 && Math.abs(exact.doubleValue()) < Double.MIN_NORMAL)
+        || shown.subtract(exact).abs().compareTo(slack) <= 0
         || IntStream.rangeClosed(fewest, 15)
             .mapToObj(digits -> exact.round(new MathContext(digits, RoundingMode.HALF_UP)))
             .anyMatch(rounded -> rounded.compareTo(shown) == 0);

@@ -81,7 +81,8 @@ public final class Rows {
     view.prefetch(some.stream().mapToLong(id -> id).toArray());
     List<Member> members =
         some.stream()
-            .map(id -> new Member(id, Documents.read(Objects.requireNonNull(view.get(id))).fields()))
+            .map(
+                id -> new Member(id, Documents.read(Objects.requireNonNull(view.get(id))).fields()))
             .toList();
     view.prefetch(
         members.stream()

@@ -1,8 +1,10 @@
 package dev.keelson.cli.tables;
 
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
@@ -13,10 +15,6 @@ import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.DecimalNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,11 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A query's rows as a CSV file that can come back from a spreadsheet. The first cell of a row is
- * {@code ID@COMMIT}: its object, and the commit as of which it was written.
- The second column is empty, and its heading is a number that shows how the spreadsheet has read and written numbers.
+ * {@code ID@COMMIT}: its object, and the commit as of which it was written. The second column is
+ * empty, and its heading is a number that shows how the spreadsheet has read and written numbers.
  */
 public record Sheet(char decimalSign, List<Column> columns, List<Line> lines) {
   /** No older character set has its last sign, so a file that has lost others has lost this one. */
@@ -51,12 +50,20 @@ public record Sheet(char decimalSign, List<Column> columns, List<Line> lines) {
    */
   record Line(int number, long id, long commit, List<String> cells) {}
 
-  public static void write(Rows rows, long commit, char decimalSign, Writer text) throws IOException {
+  public static void write(Rows rows, long commit, char decimalSign, Writer text)
+      throws IOException {
     try (CsvWriter out = new CsvWriter(text, decimalSign)) {
-      out.write(TextNode.valueOf(HEADING), Stream.<JsonNode>concat(Stream.of(DecimalNode.valueOf(SAMPLE)), rows.names().stream().map(TextNode::valueOf)).toList());
+      out.write(
+          TextNode.valueOf(HEADING),
+          Stream.<JsonNode>concat(
+                  Stream.of(DecimalNode.valueOf(SAMPLE)),
+                  rows.names().stream().map(TextNode::valueOf))
+              .toList());
       for (Iterator<Rows.Row> each = rows.stream().iterator(); each.hasNext(); ) {
         Rows.Row row = each.next();
-        out.write(TextNode.valueOf(row.id() + "@" + commit), Stream.concat(Stream.of(NullNode.getInstance()), row.values().stream()).toList());
+        out.write(
+            TextNode.valueOf(row.id() + "@" + commit),
+            Stream.concat(Stream.of(NullNode.getInstance()), row.values().stream()).toList());
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.keelson.cli.tables;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
@@ -9,15 +10,14 @@ import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
-import dev.keelson.cli.console.CommandException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -147,7 +147,8 @@ public final class SheetChanges {
       } catch (Cell.MisfitException e) {
         refusals.add(
             "Row %d, %s: \"%.80s\" cannot be stored, since %s."
-                .formatted(row.line.number(), column.name(), row.line.cells().get(i), e.getMessage()));
+                .formatted(
+                    row.line.number(), column.name(), row.line.cells().get(i), e.getMessage()));
       }
     }
   }
@@ -161,7 +162,8 @@ public final class SheetChanges {
     if (cell.saved().isEmpty()) {
       Set<JsonNode> known = blanks.getOrDefault(field, Set.of());
       if (known.size() != 1) {
-        throw new Cell.MisfitException("the file's other objects do not show how that field is stored when it is empty");
+        throw new Cell.MisfitException(
+            "the file's other objects do not show how that field is stored when it is empty");
       }
       return known.iterator().next();
     } else if (models.get(field) instanceof JsonNode model) {

@@ -49,9 +49,11 @@ public final class CsvWriter implements Closeable {
    * Where the list separator is a semicolon, as in much of Europe, a spreadsheet ignores our
    * quotes. It then starts a cell after each of these, and this matches those before a formula.
    */
-  private static final Pattern BREAK_BEFORE_FORMULA = Pattern.compile("[;\\t\\r\\n]" + BEFORE_FORMULA);
+  private static final Pattern BREAK_BEFORE_FORMULA =
+      Pattern.compile("[;\\t\\r\\n]" + BEFORE_FORMULA);
 
-  private static final Pattern ADDED_APOSTROPHE = Pattern.compile("\\A'|(?<=[;\\t\\r\\n])'" + BEFORE_FORMULA);
+  private static final Pattern ADDED_APOSTROPHE =
+      Pattern.compile("\\A'|(?<=[;\\t\\r\\n])'" + BEFORE_FORMULA);
 
   private final Writer text;
   private final JsonGenerator out;
@@ -107,7 +109,8 @@ public final class CsvWriter implements Closeable {
     } else if (Document.isReference(value)) {
       out.writeNumber(Document.target(value));
     } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
-      String number = digitsOf(new BigDecimal(value.numberValue().toString())).replace('.', decimalSign);
+      String number =
+          digitsOf(new BigDecimal(value.numberValue().toString())).replace('.', decimalSign);
       out.writeRawValue(number.contains(",") ? '"' + number + '"' : number);
     } else {
       out.writeString(withInnerApostrophes(LineWriter.json(value)));

@@ -175,10 +175,12 @@ final class ClientHistory implements History {
         long id = change.id();
         whole.put(id, change);
         changes.add(new Change(id, change.before(), Undo.fingerprint(id, change.after())));
-        bytes += Math.max(ChangeList.lengthOf(change.before()), ChangeList.lengthOf(change.after()));
+        bytes +=
+            Math.max(ChangeList.lengthOf(change.before()), ChangeList.lengthOf(change.after()));
       }
       objects += changes.size();
-      if (!steps.isEmpty() && (objects > Limits.TRANSACTION_WRITES || bytes > Limits.TRANSACTION_BYTES)) {
+      if (!steps.isEmpty()
+          && (objects > Limits.TRANSACTION_WRITES || bytes > Limits.TRANSACTION_BYTES)) {
         throw new LimitExceededException(
             "These commits wrote more than one transaction can. Nothing was changed. Revert them in turn, first with --since %d and then with --until %d."
                 .formatted(commit, commit));
@@ -207,7 +209,8 @@ final class ClientHistory implements History {
   }
 
   /** A commit may have deleted more than a transaction can put back. */
-  private static List<Change> changesToUndo(PastReads reads, long commit, long[] ids, Keeper keeper) {
+  private static List<Change> changesToUndo(
+      PastReads reads, long commit, long[] ids, Keeper keeper) {
     List<Change> changes = new ArrayList<>();
     long[] bytes = {0};
     Consumer<Change> keep =

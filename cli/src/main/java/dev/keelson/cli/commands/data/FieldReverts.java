@@ -87,14 +87,16 @@ final class FieldReverts implements Revert.Merge {
         (id, old) -> {
           byte[] next = tx.get(id);
           byte[] either = old == null ? next : old;
- if (Arrays.equals(old, next) || (Membership.isInternal(either) && !Membership.isDefinition(either))) {
+          if (Arrays.equals(old, next)
+              || (Membership.isInternal(either) && !Membership.isDefinition(either))) {
             return;
           }
           String name = "Object %d, %s".formatted(id, ObjectNames.typeOf(either));
           if (recordIn(old) instanceof Document from && recordIn(next) instanceof Document to) {
             for (String field : new FieldMerge(List.of(), to, from).fields()) {
               if (!text(from, field).equals(text(to, field))) {
-                lines.add("%s, %s: %s -> %s".formatted(name, field, text(from, field), text(to, field)));
+                lines.add(
+                    "%s, %s: %s -> %s".formatted(name, field, text(from, field), text(to, field)));
               }
             }
           } else {

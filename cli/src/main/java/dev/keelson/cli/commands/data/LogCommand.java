@@ -181,7 +181,10 @@ public final class LogCommand extends Subcommand {
     Iterator<History.Revision> versions =
         history.versions(id).dropWhile(version -> version.number() > newest).iterator();
     if (!versions.hasNext()) {
-      throw new CommandException("Object " + id + (until == null ? " does not exist, and never did." : " did not exist yet."));
+      throw new CommandException(
+          "Object "
+              + id
+              + (until == null ? " does not exist, and never did." : " did not exist yet."));
     }
     while (!reachedStart && lines.size() < most && versions.hasNext()) {
       History.Revision version = versions.next();

@@ -128,7 +128,9 @@ public final class QueryCommand extends Subcommand {
         Rows rows = new Rows(view.raw(), ids, select.stream().distinct().map(Column::new).toList());
         if (csv != null) {
           writeSheet(rows, commit, csv);
-          out().printf(Locale.ROOT, "Wrote %s: %,d rows as of commit %d.%n", csv, ids.length, commit);
+          out()
+              .printf(
+                  Locale.ROOT, "Wrote %s: %,d rows as of commit %d.%n", csv, ids.length, commit);
         } else if (json) {
           printJson(rows);
         } else {
@@ -183,7 +185,8 @@ public final class QueryCommand extends Subcommand {
         Stream.concat(
                 Stream.of(after("ID", rows.names().stream())),
                 rows.stream()
-                    .map(row -> after("" + row.id(), row.values().stream().map(QueryCommand::text))))
+                    .map(
+                        row -> after("" + row.id(), row.values().stream().map(QueryCommand::text))))
             .toList(),
         out());
   }

@@ -11,16 +11,16 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.DryRun;
 import dev.keelson.client.internal.work.Revert;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
-import dev.keelson.client.internal.table.UndoCommits;
-import java.util.List;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,7 +68,8 @@ public final class RevertCommand extends Subcommand {
     try (Database database = connection.connect()) {
       UnfinishedRestore.refuse(database);
       History history = database.history();
-      List<Long> commits = standingCommits(history, since.commitOrStartIn(history), until.commitIn(history));
+      List<Long> commits =
+          standingCommits(history, since.commitOrStartIn(history), until.commitIn(history));
       if (commits.isEmpty()) {
         throw new CommandException("\"" + author + "\" has no commit to revert in that span.");
       }

@@ -75,7 +75,9 @@ public final class BackupCommand extends Subcommand {
       paramLabel = "WHEN",
       converter = Moment.Converter.class,
       description =
-          "Copy the database as it was at " + Moment.FORMS + ". For parts, give the number from `keelson backup begin`.")
+          "Copy the database as it was at "
+              + Moment.FORMS
+              + ". For parts, give the number from `keelson backup begin`.")
   @Nullable Moment at;
 
   @Override
@@ -91,16 +93,22 @@ public final class BackupCommand extends Subcommand {
       }
       Contents contents =
           Backup.takePart(
-              connection.clientOptions(), file, part == null ? Section.Part.WHOLE : part, commit, base, meter, err()::println);
-      String share = part == null ? "" : BackupSet.nameParts(List.of(part.number()), part.count()) + ", with ";
+              connection.clientOptions(),
+              file,
+              part == null ? Section.Part.WHOLE : part,
+              commit,
+              base,
+              meter,
+              err()::println);
+      String share =
+          part == null ? "" : BackupSet.nameParts(List.of(part.number()), part.count()) + ", with ";
       out().println("Wrote " + file + ": " + share + describe(contents));
     } else if (part == null) {
       Contents contents =
           Backup.take(connection.clientOptions(), file, base, meter, err()::println);
       out().println("Wrote " + file + ": " + describe(contents));
     } else {
-      throw misuse(
-          "--part needs --at. Give all parts the number from `keelson backup begin`");
+      throw misuse("--part needs --at. Give all parts the number from `keelson backup begin`");
     }
     return 0;
   }

@@ -2,8 +2,6 @@ package dev.keelson.client.internal.editing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.protocol.Limits;
-import java.util.stream.Collectors;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
@@ -16,11 +14,13 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.protocol.Limits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,8 +167,12 @@ final class Saver {
 
   /** As many distinct ones as an ordinary message holds, one a line. */
   private static String labelsOf(EditLog log) {
-    String all = log.edits().stream().map(RecordedEdit::label).distinct().collect(Collectors.joining("\n"));
-    String cut = all.length() > Limits.MESSAGE_CHARS ? all.substring(0, Limits.MESSAGE_CHARS - 3) + "..." : all;
+    String all =
+        log.edits().stream().map(RecordedEdit::label).distinct().collect(Collectors.joining("\n"));
+    String cut =
+        all.length() > Limits.MESSAGE_CHARS
+            ? all.substring(0, Limits.MESSAGE_CHARS - 3) + "..."
+            : all;
     return new String(cut.getBytes(UTF_8), UTF_8); // Half of a surrogate pair is no text.
   }
 

@@ -18,7 +18,8 @@ public final class UndoCommits {
   /** An undo's message is this and the undone commit's number. */
   public static final String MESSAGE = "Undo commit ";
 
-  private static final Pattern REVERT = Pattern.compile("Revert commits (\\d{1,18}) to (\\d{1,18}) by ");
+  private static final Pattern REVERT =
+      Pattern.compile("Revert commits (\\d{1,18}) to (\\d{1,18}) by ");
 
   private static final Pattern UNDO = Pattern.compile(MESSAGE + "(\\d{1,18})");
 

@@ -225,8 +225,10 @@ public final class Undo implements Function<Tx, Boolean> {
             .toArray());
     for (History.Change change : objects) {
       if (!merges.test(change.id())) {
-      revert(
-          tx, change, Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
+        revert(
+            tx,
+            change,
+            Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
       }
     }
     roots.forEach(root -> revertRoot(tx, root));
