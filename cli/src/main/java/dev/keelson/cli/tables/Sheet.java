@@ -45,6 +45,8 @@ public record Sheet(char decimalSign, List<Column> columns, List<Line> lines) {
   private static final long MOST_BYTES = 256 << 20;
 
   /**
+   * A row that is not blank.
+   *
    * @param number as the spreadsheet counts rows
    * @param cells one for each column
    */

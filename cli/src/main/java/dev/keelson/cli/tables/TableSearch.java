@@ -67,6 +67,8 @@ public final class TableSearch {
   }
 
   /**
+   * Those whose box meets the one with these corners.
+   *
    * @param field one that holds the box, or is the index's first. Empty if there is one such index
    */
   public Stream<Ref<Document>> intersecting(String field, List<String> corners) {

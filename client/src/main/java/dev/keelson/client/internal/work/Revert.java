@@ -18,6 +18,8 @@ public final class Revert {
   }
 
   /**
+   * One of the commits.
+   *
    * @param changes by id, with their later values whole
    */
   public record Step(long commit, Undo undo, Map<Long, Change> changes) {}
