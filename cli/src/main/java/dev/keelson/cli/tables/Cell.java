@@ -37,12 +37,11 @@ record Cell(String saved, char decimalSign) {
 
   /** Whether it is what a spreadsheet saves of this value, if nobody touches it. */
   boolean shows(JsonNode value) {
-    if (value.isNull() || value.isMissingNode()) {
+    BigDecimal exact = numberIn(value); if (value.isNull() || value.isMissingNode()) {
       return saved.isEmpty();
     } else if (value.isBoolean()) {
       return saved.equalsIgnoreCase(value.asText());
-    } else if (numberIn(value) instanceof BigDecimal exact) {
-      return number() instanceof BigDecimal shown
+    } else if (exact != null) { BigDecimal shown = number(); return shown != null
           && (saved.startsWith("'") ? shown.compareTo(exact) == 0 : isRounding(shown, exact));
     }
     String text = value.isTextual() ? value.textValue() : LineWriter.json(value);
@@ -72,7 +71,7 @@ record Cell(String saved, char decimalSign) {
   }
 
   private JsonNode numberLike(JsonNode model, String text) throws MisfitException {
-    if (!(number() instanceof BigDecimal number)) {
+    BigDecimal number = number(); if (number == null) {
       throw new MisfitException(
           "it must be a plain number. The spreadsheet may have formatted it, or taken it for a date");
     }

@@ -103,7 +103,7 @@ public final class SheetChanges {
   private void compare(List<Sheet.Line> lines, View then) {
     then.prefetch(lines.stream().mapToLong(Sheet.Line::id).toArray());
     for (Sheet.Line line : lines) {
-      if (then.get(line.id()) instanceof byte[] stored
+      byte[] stored = then.get(line.id()); if (stored != null
           && Document.isDocument(stored)
           && then.version(line.id()) <= line.commit()) {
         compare(line, stored, then);
@@ -159,14 +159,14 @@ public final class SheetChanges {
     }
     Field field = new Field(row.value.type(), column);
     Cell cell = cell(row.line, column);
-    if (cell.saved().isEmpty()) {
+    JsonNode model = models.get(field); if (cell.saved().isEmpty()) {
       Set<JsonNode> known = blanks.getOrDefault(field, Set.of());
       if (known.size() != 1) {
         throw new Cell.MisfitException(
             "the file's other objects do not show how that field is stored when it is empty");
       }
       return known.iterator().next();
-    } else if (models.get(field) instanceof JsonNode model) {
+    } else if (model != null) {
       return cell.valueLike(isEmpty(from) ? model : from);
     }
     throw new Cell.MisfitException("no object of its type in the file has a value in such a field");

@@ -43,13 +43,14 @@ final class FieldReverts implements Revert.Merge {
     }
     Document before = recordIn(change.before());
     Document after = recordIn(change.after());
+Document now = recordIn(present);
     if (before == null || after == null || !before.type().equals(after.type())) {
       return false;
     } else if (present == null) {
       conflicts.putIfAbsent(
           new Field(id, ""), "object %d has been deleted since commit %d".formatted(id, commit));
       return true;
-    } else if (recordIn(present) instanceof Document now && now.type().equals(after.type())) {
+    } else if (now != null && now.type().equals(after.type())) {
       FieldMerge merge = new FieldMerge(List.of(after), before, now);
       for (String name : merge.conflicts()) {
         conflicts.putIfAbsent(
@@ -62,8 +63,7 @@ final class FieldReverts implements Revert.Merge {
       // A colleague's value stays, also if an earlier one of these commits happens to have set it.
       for (String name : merge.fields()) {
         if (conflicts.containsKey(new Field(id, name))) {
-          if (now.fields().get(name) instanceof JsonNode kept) {
-            merged.fields().set(name, kept);
+          if (now.fields().has(name)) { merged.fields().set(name, now.fields().get(name));
           } else {
             merged.fields().remove(name);
           }
@@ -92,7 +92,7 @@ final class FieldReverts implements Revert.Merge {
             return;
           }
           String name = "Object %d, %s".formatted(id, ObjectNames.typeOf(either));
-          if (recordIn(old) instanceof Document from && recordIn(next) instanceof Document to) {
+          Document from = recordIn(old); Document to = recordIn(next); if (from != null && to != null) {
             for (String field : new FieldMerge(List.of(), to, from).fields()) {
               if (!text(from, field).equals(text(to, field))) {
                 lines.add(

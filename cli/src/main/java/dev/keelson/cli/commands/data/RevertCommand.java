@@ -86,8 +86,7 @@ public final class RevertCommand extends Subcommand {
         .commitsAfter(after)
         .forEach(
             commit -> {
-              long undone = UndoCommits.undoneBy(commit.message());
-              if (toggles.get(undone) instanceof Long original) {
+              Long original = toggles.get(UndoCommits.undoneBy(commit.message())); if (original != null) {
                 toggles.put(commit.number(), original);
                 if (!standing.remove(original)) {
                   standing.add(original);
