@@ -37,11 +37,14 @@ record Cell(String saved, char decimalSign) {
 
   /** Whether it is what a spreadsheet saves of this value, if nobody touches it. */
   boolean shows(JsonNode value) {
-    BigDecimal exact = numberIn(value); if (value.isNull() || value.isMissingNode()) {
+    BigDecimal exact = numberIn(value);
+    if (value.isNull() || value.isMissingNode()) {
       return saved.isEmpty();
     } else if (value.isBoolean()) {
       return saved.equalsIgnoreCase(value.asText());
-    } else if (exact != null) { BigDecimal shown = number(); return shown != null
+    } else if (exact != null) {
+      BigDecimal shown = number();
+      return shown != null
           && (saved.startsWith("'") ? shown.compareTo(exact) == 0 : isRounding(shown, exact));
     }
     String text = value.isTextual() ? value.textValue() : LineWriter.json(value);
@@ -71,7 +74,8 @@ record Cell(String saved, char decimalSign) {
   }
 
   private JsonNode numberLike(JsonNode model, String text) throws MisfitException {
-    BigDecimal number = number(); if (number == null) {
+    BigDecimal number = number();
+    if (number == null) {
       throw new MisfitException(
           "it must be a plain number. The spreadsheet may have formatted it, or taken it for a date");
     }

@@ -21,8 +21,8 @@ public record Column(String name) {
     }
     String[] steps = name.split("/", 2);
     JsonNode reference = new Column(steps[0]).ownValueIn(member);
-    byte[] stored = Document.isReference(reference) ? view.get(Document.target(reference)) : null; return stored != null
-            && Document.isDocument(stored)
+    byte[] stored = Document.isReference(reference) ? view.get(Document.target(reference)) : null;
+    return stored != null && Document.isDocument(stored)
         ? new Column(steps[1]).valueIn(Documents.read(stored).fields(), view)
         : MissingNode.getInstance();
   }

@@ -132,7 +132,8 @@ public record Sheet(char decimalSign, List<Column> columns, List<Line> lines) {
     for (int i = first + 1; i < rows.size(); i++) {
       if (!isBlank(rows.get(i))) {
         Line line = lineOf(i + 1, rows.get(i), places);
-        Integer earlier = numbers.put(line.id, line.number); if (earlier != null) {
+        Integer earlier = numbers.put(line.id, line.number);
+        if (earlier != null) {
           throw new CommandException(
               "Rows %d and %d are about the same object.".formatted(earlier, line.number));
         }

@@ -103,7 +103,8 @@ public final class SheetChanges {
   private void compare(List<Sheet.Line> lines, View then) {
     then.prefetch(lines.stream().mapToLong(Sheet.Line::id).toArray());
     for (Sheet.Line line : lines) {
-      byte[] stored = then.get(line.id()); if (stored != null
+      byte[] stored = then.get(line.id());
+      if (stored != null
           && Document.isDocument(stored)
           && then.version(line.id()) <= line.commit()) {
         compare(line, stored, then);
@@ -159,7 +160,8 @@ public final class SheetChanges {
     }
     Field field = new Field(row.value.type(), column);
     Cell cell = cell(row.line, column);
-    JsonNode model = models.get(field); if (cell.saved().isEmpty()) {
+    JsonNode model = models.get(field);
+    if (cell.saved().isEmpty()) {
       Set<JsonNode> known = blanks.getOrDefault(field, Set.of());
       if (known.size() != 1) {
         throw new Cell.MisfitException(

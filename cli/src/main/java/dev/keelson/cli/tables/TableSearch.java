@@ -160,7 +160,8 @@ public final class TableSearch {
   }
 
   private static Document documentOf(ObjectView view, long id) {
-    byte[] stored = view.raw().get(id); if (stored != null && Document.isDocument(stored)) {
+    byte[] stored = view.raw().get(id);
+    if (stored != null && Document.isDocument(stored)) {
       return Documents.read(stored);
     }
     throw new CommandException("Object " + id + " is neither a table nor a record.");

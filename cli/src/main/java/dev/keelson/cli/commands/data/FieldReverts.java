@@ -1,6 +1,5 @@
 package dev.keelson.cli.commands.data;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.History.Change;
@@ -43,7 +42,7 @@ final class FieldReverts implements Revert.Merge {
     }
     Document before = recordIn(change.before());
     Document after = recordIn(change.after());
-Document now = recordIn(present);
+    Document now = recordIn(present);
     if (before == null || after == null || !before.type().equals(after.type())) {
       return false;
     } else if (present == null) {
@@ -63,7 +62,8 @@ Document now = recordIn(present);
       // A colleague's value stays, also if an earlier one of these commits happens to have set it.
       for (String name : merge.fields()) {
         if (conflicts.containsKey(new Field(id, name))) {
-          if (now.fields().has(name)) { merged.fields().set(name, now.fields().get(name));
+          if (now.fields().has(name)) {
+            merged.fields().set(name, now.fields().get(name));
           } else {
             merged.fields().remove(name);
           }
@@ -92,7 +92,9 @@ Document now = recordIn(present);
             return;
           }
           String name = "Object %d, %s".formatted(id, ObjectNames.typeOf(either));
-          Document from = recordIn(old); Document to = recordIn(next); if (from != null && to != null) {
+          Document from = recordIn(old);
+          Document to = recordIn(next);
+          if (from != null && to != null) {
             for (String field : new FieldMerge(List.of(), to, from).fields()) {
               if (!text(from, field).equals(text(to, field))) {
                 lines.add(

@@ -86,7 +86,8 @@ public final class RevertCommand extends Subcommand {
         .commitsAfter(after)
         .forEach(
             commit -> {
-              Long original = toggles.get(UndoCommits.undoneBy(commit.message())); if (original != null) {
+              Long original = toggles.get(UndoCommits.undoneBy(commit.message()));
+              if (original != null) {
                 toggles.put(commit.number(), original);
                 if (!standing.remove(original)) {
                   standing.add(original);
