@@ -14,6 +14,9 @@ final class SlowGateways {
   private static final double FACTOR = 1.5;
   private static final long MARGIN_MICROS = 1_000;
 
+  /** Where most nodes take this long, none has time for more handshakes and checks of caches. */
+  private static final long OVERLOAD_MICROS = 100_000;
+
   /** One late report may be a pause of the collector. */
   private static final int EVIDENCE_REPORTS = 2;
 
@@ -32,9 +35,8 @@ final class SlowGateways {
   boolean judge(int node, LoadReport own, Collection<LoadReport> all, long now) {
     long[] delays =
         all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0).sorted().toArray();
-    boolean isLate =
-        delays.length > 0
-            && own.delayMicros() > FACTOR * delays[(delays.length - 1) / 2] + MARGIN_MICROS;
+    long usual = delays.length == 0 ? OVERLOAD_MICROS : delays[(delays.length - 1) / 2];
+    boolean isLate = usual < OVERLOAD_MICROS && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
     if (verdict.lateReports < EVIDENCE_REPORTS) {

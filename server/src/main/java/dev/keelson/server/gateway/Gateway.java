@@ -261,7 +261,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.LeaseStamp(Reply.Stamp stamp) -> heartbeats.onStamp(stamp);
-      case PeerMessage.Homes homes -> affinity.onHomes(homes, context.agent);
+      case PeerMessage.Homes homes -> affinity.onHomes(homes, writer -> Writers.isActive(writer, context.now()));
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
   }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.gateway.commit.Writer;
+import dev.keelson.server.gateway.session.Backlogs;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import java.util.IdentityHashMap;
@@ -36,6 +37,11 @@ final class Writers {
         .filter(session -> session.open && !session.isSite)
         .map(this::of)
         .toList();
+  }
+
+  /** Whether it has lately asked for more than to be kept alive. */
+  static boolean isActive(Writer writer, long now) {
+    return sessionOf(writer) instanceof Session session && Backlogs.isActive(session, now);
   }
 
   static @Nullable Session sessionOf(@Nullable Writer writer) {

@@ -81,6 +81,7 @@ public final class Affinity {
   private List<Integer> roster = List.of();
   private List<Integer> closed = List.of();
   private int referredToLeader;
+  private int turn;
 
   public Affinity(
       AgentContext context, LogView log, LedgerView feed, Supplier<List<Writer>> writers) {
@@ -131,14 +132,17 @@ public final class Affinity {
     return nodes.stream().anyMatch(isBetter) ? nodes.stream().filter(isBetter).toList() : nodes;
   }
 
-  /** The node's gateways share the moves. This one is numbered from 1. */
-  public void onHomes(PeerMessage.Homes homes, int gateway) {
+  public void onHomes(PeerMessage.Homes homes, Predicate<Writer> isActive) {
     table = homes.table();
     tableEndMicros = context.now() + TABLE_LIFE_MICROS;
     roster = homes.roster();
     closed = homes.closed();
-    if (!homes.moves().isEmpty()) {
-      move(homes.moves(), gateway);
+    if (!homes.moves().isEmpty() && roster.contains(context.node())) {
+      shed(homes.moves(), isActive);
+    } else if (!homes.moves().isEmpty()) {
+      writers.get().stream()
+          .filter(writer -> isReferable(writer) && !staysAtLeader(writer))
+          .forEach(writer -> refer(writer, nextOf(homes.moves()), true));
     }
     if (homes.emptiest() != 0) {
       List<Writer> all = writers.get();
@@ -175,21 +179,23 @@ public final class Affinity {
     }
   }
 
-  /** The hot writers go last, since they are quickest at the leader. */
-  private void move(List<Integer> moves, int gateway) {
-    int gateways = context.tuning().gateways();
-    boolean serves = roster.contains(context.node());
-    List<Writer> leaving =
-        writers.get().stream()
-            .filter(writer -> isReferable(writer) && (serves || !staysAtLeader(writer)))
-            .sorted(Comparator.comparing(this::staysAtLeader))
-            .limit(serves ? Math.ceilDiv(moves.size(), gateways) : Long.MAX_VALUE)
-            .toList();
-    for (int i = 0; i < leaving.size(); i++) {
-      int to = moves.get((i * gateways + gateway) % moves.size());
-      // A referral waits for a moment without calls, which a slow gateway's workstations never have.
-      tell(leaving.get(i), to, serves ? Reply.Leave::new : at -> new Reply.Redirect(at, true));
-    }
+  /**
+   * Sends this gateway's part of a slow node's sessions away. Idle ones would gain nothing, and the
+   * hot writers go last. A referral would wait for a moment without calls, which never comes here.
+   */
+  private void shed(List<Integer> moves, Predicate<Writer> isActive) {
+    List<Writer> all = writers.get();
+    List<Writer> active = all.stream().filter(isActive).toList();
+    int sessions = Math.max(1, all.size() * context.tuning().gateways());
+    active.stream()
+        .filter(this::isReferable)
+        .sorted(Comparator.comparing(this::staysAtLeader))
+        .limit(Math.ceilDiv(moves.size() * active.size(), sessions))
+        .forEach(writer -> tell(writer, nextOf(moves), Reply.Leave::new));
+  }
+
+  private int nextOf(List<Integer> moves) {
+    return moves.get(Math.floorMod(turn++, moves.size()));
   }
 
   private boolean isReferable(Writer writer) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a shared list, with the set of their seats, and each session has only its position in that. So a
  * widely held object costs no visit to a session until the session is answered anyway.
  */
-final class Backlogs {
+public final class Backlogs {
   /** The most that one session's values and differences come to, waiting or in one answer. */
   private static final int PUSHED_BYTES = 192 << 10;
 
@@ -105,7 +105,7 @@ final class Backlogs {
     this.listener = listener;
   }
 
-  static boolean isActive(Session session, long now) {
+  public static boolean isActive(Session session, long now) {
     return session.activeMicros > now - ACTIVE_MICROS;
   }
 
