@@ -1,0 +1,53 @@
+# The leader moves workstations off a slow gateway
+
+**This holds.**
+
+## Problem
+
+On six separate servers, one whose host took a third of its CPU left its workstations up to 18 s behind. A busy node was never judged slow, and homes followed writes alone. [The simulation showed the same](../measurements/slow-gateways-and-large-clusters.md).
+
+## The rule
+
+Each gateway measures what a read waits there: for the thread, for admission, and for its read index. Nodes report the mean to the leader twice a second, with the load that they already reported.
+
+- A node is slow if two reports in a row pass 1.5 times the median, plus 1 ms. The cause does not matter, so a node that only has too many workstations is treated alike.
+- After each such report, the leader names a destination for a quarter of its sessions. Active workstations go, and the writers of hot objects go last.
+- The node gets no referrals for 16 s, and for twice as long after each relapse. A leader takes the hot writers again as soon as it is quick.
+- No node takes more than it would if a fifth of the nodes were lost, and none that is late itself takes any.
+- Nobody is moved while the median is over 100 ms, or with under eight sessions a node.
+
+A workstation keeps its cache, which is checked as after any move. Clients of 0.6.0 follow too, since they are sent the `Leave` that they know.
+
+`Judge` changed with it. A node that is late while it gets under 85% of its CPU is robbed, whatever its peers use, and a leader then hands over after 1.5 s.
+A leader that is late and does get that much is full of its own work. No symptom but a stuck disk convicts it, since its successor would be as full.
+
+## Figures
+
+Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 workstations, and the busiest follower stopped for a third of the time. Each cell is the reads' p99 in ms, in that second. Each row is one run.
+
+| gateways' load | build | before | 2nd second | 4th | 6th | 7th |
+|---|---|---|---|---|---|---|
+| Three quarters of capacity, round trips of 3 ms | Before | 48 | 1,092 | 2,315 | 3,598 | 4,186 |
+| | After | 48 | 886 | 503 | 63 | 61 |
+| Two thirds, another seed | After | 36 | 1,141 | 908 | 43 | 44 |
+| A quarter, round trips of 0.2 ms | With referrals in place of `Leave` | 3.1 | 12 | 4.8 | 3.5 | 3.4 |
+
+The worst wait of the second row was 2.9 s. Real nodes on one machine never fell behind, even before, so **no real run shows this gain.**
+
+## What failed
+
+| tried | result |
+|---|---|
+| Urgent referrals in place of `Leave` | Three workstations a second left, and the p99 was still 3,340 in the 6th second. A referral waits for a moment with no call in flight, and a slow gateway's clients keep pinging it. Our first guess was that admission hid the delay. Counting that wait changed nothing there |
+| No limit on what a node takes | The backlog went along with the workstations, so their new nodes were judged slow in turn. The last open one had 154 sessions of 316, and the cluster carried two thirds of the load |
+| A first closure of 4 s | The node was refilled, and the p99 was 239 again in the 10th second |
+| Moving idle workstations too, and in any overload | Two scripts of `StarvedNodesTest` failed. Nodes that are seconds behind have no time for handshakes |
+| [A leader that hands over when 5 ms late](a-leader-that-is-a-little-late.diff), not 20 | Worse than staying: reads' p99 went from 41 to 85 to 100. The old leader is avoided and the new one spared, which leaves four gateways of six. Staying was within twice the healthy p99 for reads and updates. The plan's was 117 to 183, against 76 to 83 |
+
+**Not built:** a race in the client, which pings two gateways side by side. A study's prototype cured the same case. But it needs a new client, each workstation decides alone, and [extra dials make overloaded nodes collapse](../a-stall-taken-for-a-queue.md).
+
+## What is left
+
+- Only the node's own side is measured. A gateway whose path to its workstations alone is slow is not left.
+- A leader that loses a third of its CPU in bursts of under 20 ms stays. Where round trips are far shorter than the bursts, every transaction's p99 is then more than doubled.
+- The plan's writers are still referred to a slow leader during the first second, until it is found out.
