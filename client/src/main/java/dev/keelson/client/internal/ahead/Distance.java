@@ -16,6 +16,12 @@ final class Distance {
   /** What an answer may take beyond its round trips before that is a sign of a queue. */
   private static final long SLACK_NANOS = 5_000_000;
 
+  /** The usual time of a call is the lowest mean of this many in a row. */
+  private static final int SAMPLES_A_MEAN = 16;
+
+  /** If that exceeds the shortest by more, the cause is a lasting queue and not an uneven link. */
+  private static final long MAX_UNEVEN_NANOS = 15_000_000;
+
   /** Answers count as queueing once this many more have been late than prompt. */
   private static final int LATE_ANSWERS = 3;
 
@@ -27,6 +33,14 @@ final class Distance {
   private long shortest = Long.MAX_VALUE;
   private long shortestBefore = Long.MAX_VALUE;
   private long samples;
+
+  // The same for their lowest means, and the sum for the next mean.
+  private long lowestMean = Long.MAX_VALUE;
+  private long lowestMeanBefore = Long.MAX_VALUE;
+  private long sum;
+
+  /** What a call takes while nothing queues. On an uneven link the shortest says little of that. */
+  private volatile long usualNanos;
 
   /** Without any queue, so that a busy cluster does not look far and draw more guesses. */
   private volatile long roundTripNanos;
@@ -47,10 +61,21 @@ final class Distance {
     if (++samples % SAMPLES == 0) {
       shortestBefore = shortest;
       shortest = Long.MAX_VALUE;
+      lowestMeanBefore = lowestMean;
+      lowestMean = Long.MAX_VALUE;
     }
     shortest = Math.min(shortest, nanos);
+    sum += nanos;
+    if (samples % SAMPLES_A_MEAN == 0) {
+      lowestMean = Math.min(lowestMean, sum / SAMPLES_A_MEAN);
+      sum = 0;
+    }
     if (samples >= FIRST_SAMPLES) {
       roundTripNanos = Math.min(shortest, shortestBefore);
+      usualNanos =
+          samples < SAMPLES_A_MEAN
+              ? roundTripNanos
+              : Math.min(Math.min(lowestMean, lowestMeanBefore), roundTripNanos + MAX_UNEVEN_NANOS);
       lateAnswers = Math.clamp(lateAnswers + (nanos > promptNanos() ? 1 : -1), 0, 2 * LATE_ANSWERS);
     }
   }
@@ -62,7 +87,7 @@ final class Distance {
 
   /** The longest that an answer takes while nothing queues. */
   long promptNanos() {
-    return 2 * roundTripNanos + SLACK_NANOS;
+    return 2 * usualNanos + SLACK_NANOS;
   }
 
   /** How many guesses are worth fetching to save one wait. */
