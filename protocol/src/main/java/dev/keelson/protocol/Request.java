@@ -85,7 +85,7 @@ public sealed interface Request {
    * Answered {@link Reply.Synced}.
    *
    * @param wanted a few objects whose newest values should come along if they are at hand
-   * @param afterCall if the connection's previous call has a higher number than this, they need
+   * @param afterCall if an earlier call of the connection has a higher number than this, they need
    *     only cover what was acknowledged before that one arrived
    */
   @Tag(3)

@@ -74,8 +74,7 @@ final class ReadIndex {
 
   /** Notes that a call has been dispatched. */
   void onCall(Session session, long call) {
-    session.lastCall = call;
-    session.lastCallTicket = core.nextTicket();
+    session.recentCalls.add(call, core.nextTicket());
   }
 
   /**
@@ -93,7 +92,7 @@ final class ReadIndex {
     } else if (session.open) {
       inFlight++;
       core.whenPresent(
-          session.lastCall > afterCall ? session.lastCallTicket : core.nextTicket(),
+          session.recentCalls.firstTicketAfter(afterCall, core.nextTicket()),
           () -> {
             inFlight--;
             task.run();

@@ -57,6 +57,17 @@ class ReadGuardsTest {
   }
 
   @Test
+  void syncUsesAReadIndexAskedForSinceItsTransactionsFirstCall() {
+    long begun = reader.lastCall();
+    reader.fetch(created, cluster.wholePage(0));
+    cluster.connect(3);
+    var _ = cluster.hold(Present.class, 1, 3);
+    reader.ask(new Request.Refresh(List.of()));
+
+    assertThat(reader.send(new Request.Sync(List.of(), begun))).isDone();
+  }
+
+  @Test
   void syncUsesNoReadIndexFromBeforeItsTransaction() {
     reader.fetch(created, cluster.wholePage(0));
     cluster.connect(3);

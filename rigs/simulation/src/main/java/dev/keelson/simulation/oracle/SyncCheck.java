@@ -7,17 +7,21 @@ import dev.keelson.protocol.Request;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Violation;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 
 /**
- * A sync must reach every commit that any gateway had told of when it arrived, or when the call
- * before it did if the client allows that. A stale sync seldom makes a stale read, so this catches
+ * A sync must reach every commit that any gateway had told of when it arrived, or when the first
+ * call of its transaction did if the client allows that. A stale sync seldom makes a stale read, so this catches
  * far sooner what the {@link Oracle} would catch in the end.
  */
 public final class SyncCheck implements Tap {
+  private static final int KEPT_ARRIVALS = 16;
+
   private record Arrival(long call, long told) {}
 
-  private final IdentityHashMap<Connection, Arrival> lastArrivals = new IdentityHashMap<>();
+  private final IdentityHashMap<Connection, ArrayDeque<Arrival>> lastArrivals =
+      new IdentityHashMap<>();
   private final IdentityHashMap<Request, Long> owed = new IdentityHashMap<>();
   private long told;
 
@@ -25,16 +29,24 @@ public final class SyncCheck implements Tap {
   public void onHistoryLost() {
     told = 0;
     owed.clear();
-    lastArrivals.replaceAll((_, arrival) -> new Arrival(arrival.call, 0));
+    lastArrivals.replaceAll(
+        (_, arrivals) ->
+            new ArrayDeque<>(arrivals.stream().map(old -> new Arrival(old.call, 0)).toList()));
   }
 
   @Override
   public void onArrival(Connection connection, Call call) {
-    Arrival previous = lastArrivals.put(connection, new Arrival(call.id(), told));
+    ArrayDeque<Arrival> arrivals = lastArrivals.computeIfAbsent(connection, _ -> new ArrayDeque<>());
     if (call.request() instanceof Request.Sync sync) {
-      owed.put(sync, previous != null && previous.call > sync.afterCall() ? previous.told : told);
+      owed.put(sync, arrivals.stream().filter(earlier -> earlier.call > sync.afterCall()).mapToLong(Arrival::told).min().orElse(told));
     } else if (call.request() instanceof Request.Open open) {
       owed.put(open, told);
+    }
+    if (call.id() != 0) {
+      arrivals.add(new Arrival(call.id(), told));
+    }
+    if (arrivals.size() > KEPT_ARRIVALS) {
+      arrivals.removeFirst();
     }
   }
 

@@ -37,9 +37,7 @@ public final class Session {
 
   public int callsInFlight;
 
-  // The number of its last call, and the first read index that was asked for after that arrived.
-  public long lastCall;
-  public long lastCallTicket;
+  public final RecentCalls recentCalls = new RecentCalls();
 
   ReadCredits.@Nullable Account readCredit;
 
