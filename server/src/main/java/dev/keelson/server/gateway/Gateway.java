@@ -354,6 +354,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Release release -> forwarder.release(session, release.reservation());
       default -> {
         session.activeMicros = session.heardMicros;
+        if (!(request instanceof Request.Fetch fetch && fetch.guess())) {
+          session.awaitedCall = call;
+        }
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
           sessions.refuse(
               session, call, Reason.OVERLOADED, "This client has too many calls waiting");

@@ -10,6 +10,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage.Present;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,10 +40,37 @@ class GuessesTest {
     assertRefused(guessAfterWriting(3 << 20), Reply.Reason.OVERLOADED);
   }
 
+  @Test
+  void aGuessLeavesWithTheAnswerOfTheCallBeforeIt() {
+    var readIndexes = cluster.hold(Present.class, 1, 3);
+    var sync = reader.send(Request.Sync.PLAIN);
+    var guess = reader.send(guess());
+    assertThat(guess).isNotDone();
+
+    readIndexes.release();
+    assertThat(sync).isDone();
+    assertThat(guess).isDone();
+  }
+
+  @Test
+  void aGuessDoesNotWaitLongForThatAnswer() {
+    var _ = cluster.hold(Present.class, 1, 3);
+    var sync = reader.send(Request.Sync.PLAIN);
+    var guess = reader.send(guess());
+
+    cluster.run(40);
+    assertThat(sync).isNotDone();
+    assertThat(guess).isDone();
+  }
+
   private Reply guessAfterWriting(int length) {
     writer.commit(put(cluster.a, "x".repeat(length)));
     reader.ask(Request.Sync.PLAIN);
+    return reader.ask(guess());
+  }
+
+  private Request guess() {
     var query = new PageQuery(Ids.page(cluster.a), Ids.bit(cluster.a), 0, true);
-    return reader.ask(new Request.Fetch(reader.through, List.of(query), true, false));
+    return new Request.Fetch(reader.through, List.of(query), true, false);
   }
 }

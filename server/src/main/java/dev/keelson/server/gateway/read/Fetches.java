@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * Answers fetches and scans. What the feed alone can tell is answered from memory: that a page has
  * not changed, or what a few changed objects now hold. The rest is read from the shards, under
  * {@link ReadCredits}.
+ *
+ * <p>Guesses that came right behind another call wait for its answer, and leave in the same packet.
  */
 public final class Fetches {
   private static final int FROM_MEMORY_OBJECTS = 16;
@@ -49,6 +51,9 @@ public final class Fetches {
 
   /** A page with fewer is most likely another page's overflow, and of no use without that. */
   private static final int TRENDING_OBJECTS = 4;
+
+  /** Past this, guesses stop waiting for the answer of the call that they came with. */
+  private static final long MAX_HELD_MICROS = 15_000;
 
   private static final int MAX_GUESS_BYTES = 2 << 20;
   private static final Reply NO_ROOM_FOR_GUESS =
@@ -65,6 +70,10 @@ public final class Fetches {
   private final ReadCredits credits;
   private final CacheChecks checks;
   private final Trends trends = new Trends();
+
+  /** Guesses that have been read, and wait for another answer to their session. */
+  private final List<Fetch> held = new ArrayList<>();
+
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
   public Fetches(
@@ -134,6 +143,11 @@ public final class Fetches {
   }
 
   public void step() {
+    for (int i = held.size() - 1; i >= 0; i--) {
+      if (!held.get(i).waitsForCompany()) {
+        held.remove(i).finish();
+      }
+    }
     checks.step();
     credits.step();
   }
@@ -205,6 +219,7 @@ public final class Fetches {
 
   private final class Fetch implements CacheChecks.Check {
     private final Session session;
+    private final long call;
     private final ReadCredits.Read credit;
     private final long snapshot;
     private final boolean guess;
@@ -233,6 +248,7 @@ public final class Fetches {
 
     Fetch(Session session, long call, Request.Fetch request) {
       this.session = session;
+      this.call = call;
       this.credit = credits.new Read(session, call);
       this.snapshot = request.orLater() ? lastChangeOf(request) : request.snapshot();
       this.guess = request.guess();
@@ -497,6 +513,13 @@ public final class Fetches {
       results.set(place, sharedPages.onRead(reads[place], snapshot, versions));
     }
 
+    private boolean waitsForCompany() {
+      return guess
+          && session.awaitedCall != 0
+          && session.awaitedCall == call - 1
+          && context.now() - arrivedMicros < MAX_HELD_MICROS;
+    }
+
     /** Tracking starts, and what changed since the snapshot is replayed, as the answer leaves. */
     private void finish() {
       if (failure != null || session.closed) {
@@ -507,7 +530,10 @@ public final class Fetches {
       for (List<Version> versions : results) {
         size += versions == null ? 0 : ReadResult.valueBytes(versions);
       }
-      if (guess && size > MAX_GUESS_BYTES) {
+      if (uncoveredBytes == 0 && !Limits.isBulk(size) && waitsForCompany()) {
+        held.add(this);
+        return;
+      } else if (guess && size > MAX_GUESS_BYTES) {
         credit.answer(NO_ROOM_FOR_GUESS);
         return;
       } else if (uncoveredBytes > 0 || !credit.covers(size)) {

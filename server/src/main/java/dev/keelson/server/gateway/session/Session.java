@@ -37,6 +37,9 @@ public final class Session {
 
   public int callsInFlight;
 
+  /** Its last call that a caller waits for, or 0 once that is answered. */
+  public long awaitedCall;
+
   public final RecentCalls recentCalls = new RecentCalls();
 
   ReadCredits.@Nullable Account readCredit;

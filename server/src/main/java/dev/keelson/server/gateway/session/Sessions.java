@@ -142,6 +142,9 @@ public final class Sessions implements Backlogs.Listener {
   /** The same, with the values of the objects that the client is about to read, if not large. */
   public void answer(Session session, long call, Reply reply, LongPredicate wanted) {
     session.callsInFlight--;
+    if (session.awaitedCall == call) {
+      session.awaitedCall = 0;
+    }
     if (reply instanceof Reply.Refused) {
       context.count(Counter.REFUSALS);
     }
