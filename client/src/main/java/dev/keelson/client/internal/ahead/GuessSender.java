@@ -17,14 +17,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the guesses that were paid for, in calls of their own, so that a refusal or a dead shard
- * among them fails no read. It keeps what is in flight within the {@link Distance}'s window, and
+ * among them fails no read. Only a few of a miss's own shard go in its call. It keeps what is in flight within the {@link Distance}'s window, and
  * what is unread within the cache's room for guesses.
  */
 final class GuessSender {
   private static final int PAGES_A_CALL = 16;
+
+  /** A miss and this many more pages are still a small answer, which waits for no credit. */
+  private static final int PAGES_WITH_A_MISS = 3;
 
   /** What a guess of a few objects counts for. Each may take two of a call's queries. */
   private static final double LEAST_OF_A_PAGE = 2.0 * PAGES_A_CALL / Limits.FETCH_PAGES;
@@ -116,8 +122,7 @@ final class GuessSender {
       return false;
     }
     long now = session.platform.nanoTime();
-    refused &= now - refusedNanos < PAUSE_AFTER_REFUSAL_NANOS;
-    if (refused) {
+    if (isPaused(now)) {
       return false;
     }
     freeOldRoom(now);
@@ -127,13 +132,51 @@ final class GuessSender {
     double laterPages = allowedPages(cache, LATER_SHARE, unreadBytes);
     for (boolean sent = false; ; sent = true) {
       Call call = new Call();
-      fill(call, imminent, imminentPages, now);
-      fill(call, urgent, urgentPages, now);
-      fill(call, later, laterPages, now);
+      fill(call, imminent, imminentPages, cache.through(), now);
+      fill(call, urgent, urgentPages, cache.through(), now);
+      fill(call, later, laterPages, cache.through(), now);
       if (call.asks.isEmpty()) {
         return sent;
       }
       post(cache, call);
+    }
+  }
+
+  /**
+   * Takes the guesses that come of what is being read, if they are few and on the shard of a page
+   * that is about to be fetched. The caller must {@linkplain #onReply answer} or {@linkplain
+   * #giveUp give up} the call.
+   */
+  @Nullable Call takeToGoWith(long page, long snapshot) {
+    int count = imminent.size() + urgent.size();
+    long now = session.platform.nanoTime();
+    // One slot by itself would bring a large value.
+    Predicate<Guess> fits =
+        guess ->
+            Ids.shardOfPage(guess.page) == Ids.shardOfPage(page) && Long.bitCount(guess.slots) > 1;
+    if (count == 0
+        || count > PAGES_WITH_A_MISS
+        || !session.isOpen()
+        || isPaused(now)
+        || !Stream.concat(imminent.stream(), urgent.stream()).allMatch(fits)) {
+      return null;
+    }
+    freeOldRoom(now);
+    Cache cache = session.cache();
+    Call call = new Call();
+    fill(call, imminent, allowedPages(cache, URGENT_SHARE, 0), snapshot, now);
+    fill(call, urgent, allowedPages(cache, URGENT_SHARE, unreadBytes), snapshot, now);
+    if (call.asks.isEmpty()) {
+      return null;
+    }
+    begin(call);
+    return call;
+  }
+
+  /** Does nothing if the call has ended. */
+  void giveUp(Call call) {
+    if (inFlight.contains(call)) {
+      end(call).forEach(guesses::drop);
     }
   }
 
@@ -143,7 +186,12 @@ final class GuessSender {
 
   /** The calls in flight were lost with the last session. */
   void onOpened() {
-    List.copyOf(inFlight).forEach(call -> end(call).forEach(guesses::drop));
+    List.copyOf(inFlight).forEach(this::giveUp);
+  }
+
+  private boolean isPaused(long now) {
+    refused &= now - refusedNanos < PAUSE_AFTER_REFUSAL_NANOS;
+    return refused;
   }
 
   private void onAdded(List<Guess> batch) {
@@ -182,13 +230,13 @@ final class GuessSender {
     guess.unreadBytes = 0;
   }
 
-  private void fill(Call call, ArrayDeque<Guess> queue, double allowedPages, long now) {
+  private void fill(Call call, ArrayDeque<Guess> queue, double allowedPages, long snapshot, long now) {
     Cache cache = session.cache();
     double pages = Math.min(PAGES_A_CALL, allowedPages - pagesInFlight);
     while (!queue.isEmpty() && call.pages + 1 <= pages) {
       Guess guess = queue.removeFirst();
       boolean wanted = guess.state == State.QUEUED && now - guess.sinceNanos < LONGEST_QUEUED_NANOS;
-      List<Ask> asks = wanted ? fetching.asksFor(cache, guess.page, guess.slots) : List.of();
+      List<Ask> asks = wanted ? fetching.asksFor(cache, guess.page, guess.slots, snapshot) : List.of();
       if (asks.isEmpty()) {
         dropIfQueued(guess);
       } else {
@@ -209,15 +257,23 @@ final class GuessSender {
 
   private void post(Cache cache, Call call) {
     List<PageQuery> queries = call.asks.stream().map(Ask::query).toList();
-    call.sentNanos = session.platform.nanoTime();
-    inFlight.add(call);
-    pagesInFlight += call.pages;
+    begin(call);
     session.post(
         new Request.Fetch(cache.through(), queries, true, cache.views.mayReadersAdvance()),
         reply -> onReply(cache, call, reply));
   }
 
-  private void onReply(Cache cache, Call call, Reply reply) {
+  private void begin(Call call) {
+    call.sentNanos = session.platform.nanoTime();
+    inFlight.add(call);
+    pagesInFlight += call.pages;
+  }
+
+  void onReply(Cache cache, Call call, Reply reply) {
+    if (!inFlight.contains(call)) {
+      fetching.install(cache, call.asks, reply); // The miss was sent again, or given up.
+      return;
+    }
     long now = session.platform.nanoTime();
     if (!(reply instanceof Reply.Pages answer)) {
       refused = true;

@@ -35,6 +35,31 @@ public final class ReadAhead implements Session.Participant {
 
   private record Arrival(Platform.Signal signal, long deadlineNanos) {}
 
+  /** Guesses that go in the fetch of a miss, after its own queries. */
+  public final class Companions {
+    private final Cache cache;
+    private final GuessSender.Call call;
+
+    private Companions(Cache cache, GuessSender.Call call) {
+      this.cache = cache;
+      this.call = call;
+    }
+
+    public List<Cache.Ask> asks() {
+      return call.asks;
+    }
+
+    /** Takes their part of the reply, under the client's lock. */
+    public void onReply(Reply reply) {
+      sender.onReply(cache, call, reply);
+    }
+
+    /** Must follow once the miss has ended, in whatever way. */
+    public void end() {
+      session.runInOrder(() -> sender.giveUp(call));
+    }
+  }
+
   private final Session session;
   private final Distance distance = new Distance();
   private final Guesses guesses = new Guesses();
@@ -72,6 +97,18 @@ public final class ReadAhead implements Session.Participant {
     session.flush();
     arrival.signal.await(arrival.deadlineNanos);
     return true;
+  }
+
+  /** The guesses that should go with the fetch of a missed page, if any. */
+  public @Nullable Companions companionsOf(Cache cache, long page, long snapshot) {
+    // A site node may have the missed page at hand, and the others only across its long link.
+    return session.<@Nullable Companions>callInOrder(
+        () ->
+            !cache.isVoid()
+                    && !session.hasSite()
+                    && sender.takeToGoWith(page, snapshot) instanceof GuessSender.Call call
+                ? new Companions(cache, call)
+                : null);
   }
 
   /** Is told that these slots have been fetched for a read of one of them. */

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.ahead.ReadAhead;
+import dev.keelson.client.internal.ahead.ReadAhead.Companions;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the cache to the present, and brings into it what a view lacks at its snapshot. */
@@ -234,12 +236,21 @@ public final class Fetcher {
             forEachPage(cache, missQueries, onArrival);
           };
       boolean orLater = first && missQueries.getFirst().query().track() && view.mayAdvance();
-      Exchange exchange =
-          submit(cache, request(snapshot, missQueries, orLater), missQueries, onInstalled);
-      if (outOfDate) {
-        refreshOthers(cache, Ids.page(id));
+      Companions guesses =
+          missQueries.getFirst().query().track()
+              ? readAhead.companionsOf(cache, Ids.page(id), snapshot)
+              : null;
+      try {
+        Exchange exchange = submitMiss(cache, snapshot, missQueries, orLater, guesses, onInstalled);
+        if (outOfDate) {
+          refreshOthers(cache, Ids.page(id));
+        }
+        Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
+      } finally {
+        if (guesses != null) {
+          guesses.end();
+        }
       }
-      Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
       readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
       if (orLater && latest[0] == null) {
         view.advanceIfReplaced(id);
@@ -548,6 +559,35 @@ public final class Fetcher {
         action.accept(page);
       }
     }
+  }
+
+  private Exchange submitMiss(
+      Cache cache,
+      long snapshot,
+      List<Ask> own,
+      boolean orLater,
+      @Nullable Companions guesses,
+      Runnable onInstalled) {
+    if (guesses == null) {
+      return submit(cache, request(snapshot, own, orLater), own, onInstalled);
+    }
+    List<Ask> all = Stream.concat(own.stream(), guesses.asks().stream()).toList();
+    return session.submit(
+        cache,
+        request(snapshot, all, orLater),
+        reply -> {
+          install(cache, own, part(reply, 0, own.size()));
+          onInstalled.run();
+          guesses.onReply(part(reply, own.size(), Integer.MAX_VALUE));
+        });
+  }
+
+  /** Those of a reply's pages that lie in this range, or else its refusal. */
+  private static Reply part(Reply reply, int from, int to) {
+    return reply instanceof Reply.Pages(long snapshot, List<PageImage> images)
+        ? new Reply.Pages(
+            snapshot, images.subList(Math.min(from, images.size()), Math.min(to, images.size())))
+        : reply;
   }
 
   private Exchange submit(

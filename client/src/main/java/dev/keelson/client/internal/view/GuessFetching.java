@@ -11,11 +11,11 @@ import java.util.List;
 /** Lends the read-ahead the queries and the installing that reads use. */
 final class GuessFetching implements Fetching {
   @Override
-  public List<Ask> asksFor(Cache cache, long page, long slots) {
+  public List<Ask> asksFor(Cache cache, long page, long slots, long snapshot) {
     Page cached = cache.page(page);
     List<Ask> missQueries = new ArrayList<>(2);
     MissQueries.addTracking(
-        page, cached, MissQueries.unknown(cached, slots), cache.through(), missQueries);
+        page, cached, MissQueries.unknown(cached, slots), snapshot, missQueries);
     return missQueries;
   }
 

@@ -605,7 +605,7 @@ public final class Fetches {
 
     private void shareTrends(List<PageImage> images) {
       if (!guess
-          && queries.size() == 1
+          && (queries.size() == 1 || (isInUse && !queries.isEmpty()))
           && queries.getFirst().wantsWholePage()
           && images.getFirst().versions().size() >= TRENDING_OBJECTS) {
         trends.onMiss(session, images.getFirst().page(), sessions.all().size(), context.now());
