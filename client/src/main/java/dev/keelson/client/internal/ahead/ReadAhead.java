@@ -101,11 +101,12 @@ public final class ReadAhead implements Session.Participant {
 
   /** The guesses that should go with the fetch of a missed page, if any. */
   public @Nullable Companions companionsOf(Cache cache, long page, long snapshot) {
-    // A site node may have the missed page at hand, and the others only across its long link.
+    if (session.hasSite() || session.roundTrips.isDistant()) {
+      return null; // On a long link the reader would wait for their bytes.
+    }
     return session.<@Nullable Companions>callInOrder(
         () ->
             !cache.isVoid()
-                    && !session.hasSite()
                     && sender.takeToGoWith(page, snapshot) instanceof GuessSender.Call call
                 ? new Companions(cache, call)
                 : null);

@@ -143,13 +143,13 @@ public final class Fetches {
   }
 
   public void step() {
+    checks.step();
+    credits.step();
     for (int i = held.size() - 1; i >= 0; i--) {
       if (!held.get(i).waitsForCompany()) {
         held.remove(i).finish();
       }
     }
-    checks.step();
-    credits.step();
   }
 
   private void scan(int shard, PeerMessage.RangeAt range, ReadCredits.Read credit) {
