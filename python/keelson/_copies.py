@@ -4,8 +4,8 @@ A copy is used only when the bridge, having read the object in this transaction,
 still fits. So this cache needs no invalidation, and cannot be stale.
 """
 
+import random
 import threading
-from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
@@ -16,7 +16,9 @@ from ._misfits import changed_by_class, is_as_stored
 from ._sharing import is_immutable
 from ._values import Document
 
-_STORED_BYTES = 16 << 20
+_LEAST_BYTES = 16 << 20
+_USUAL_BYTES = 64 << 20
+_CACHE_SHARE = 8
 _ENTRY_BYTES = 64
 
 Held = dict[int, dict[object, Made]]
@@ -63,19 +65,37 @@ class Copy:
         return altered
 
 
+def budget_beside(cache_bytes: int | None) -> int:
+    """In stored bytes. Decoded copies take several times as much."""
+    return _USUAL_BYTES if cache_bytes is None else max(_LEAST_BYTES, cache_bytes // _CACHE_SHARE)
+
+
 class Copies:
-    def __init__(self) -> None:
-        self._by_id: OrderedDict[int, Copy] = OrderedDict()
+    """Evicts at random. Oldest first, a scan that is a little too large would never hit."""
+
+    def __init__(self, budget: int) -> None:
+        self._budget = budget
+        self._by_id: dict[int, Copy] = {}
+        self._ids: list[int] = []
         self._weight = 0
+        self._random = random.Random(0)
         self._changing = threading.Lock()
         self.get = self._by_id.get
 
     def add(self, id: int, stored: Json) -> Copy:
         copy = Copy(stored)
         with self._changing:
-            earlier = self._by_id.pop(id, None)
+            earlier = self._by_id.get(id)
+            if not earlier:
+                self._ids.append(id)
             self._by_id[id] = copy
             self._weight += copy.weight - (earlier.weight if earlier else 0)
-            while self._by_id and self._weight > _STORED_BYTES:
-                self._weight -= self._by_id.popitem(last=False)[1].weight
+            while self._ids and self._weight > self._budget:
+                self._evict()
         return copy
+
+    def _evict(self) -> None:
+        at = self._random.randrange(len(self._ids))
+        self._ids[at], self._ids[-1] = self._ids[-1], self._ids[at]
+        if gone := self._by_id.pop(self._ids.pop(), None):
+            self._weight -= gone.weight

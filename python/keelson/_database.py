@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar
 
 from ._binding import objects_of
 from ._codec import Json
-from ._copies import Copies
+from ._copies import Copies, budget_beside
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
 from ._misfits import FORCED_MEND
@@ -49,9 +49,9 @@ class Database:
     raises aborts it, and reaches the caller only if that run saw every commit made before the call.
     """
 
-    def __init__(self, pipe: Pipe) -> None:
+    def __init__(self, pipe: Pipe, cache_bytes: int | None = None) -> None:
         self._pipe = pipe
-        self._copies = Copies()
+        self._copies = Copies(budget_beside(cache_bytes))
         self._threads_in_bodies: set[int] = set()
         atexit.register(self.close)
 
@@ -194,4 +194,4 @@ def connect(
     except BaseException:
         pipe.close()
         raise
-    return Database(pipe)
+    return Database(pipe, cache_bytes)
