@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -210,6 +211,51 @@ class ReadAheadTest extends ScriptedTest {
       tx.commit();
     }
     assertThat(read(db, part)).isEqualTo(7);
+  }
+
+  @Test
+  void aMissBringsTheNextPagesOfItsRunInItsOwnFetch() {
+    readShortRuns(adjacent(20 * SPACING), 0, 10);
+    long before = db.stats().fetchWaits();
+    long guessedBefore = guessedPages();
+    int fetches = cluster.seen(Request.Fetch.class).size();
+
+    read(db, Ids.of(FIRST_PAGE + 15 * SPACING, 0));
+
+    assertThat(cluster.seen(Request.Fetch.class).get(fetches).queries()).hasSizeGreaterThan(1);
+    assertThat(guessedPages()).isEqualTo(guessedBefore);
+    assertThat(read(db, Ids.of(FIRST_PAGE + 15 * SPACING + 1, 0))).isOne();
+    assertThat(db.stats().fetchWaits() - before).isOne();
+  }
+
+  @Test
+  void aMissThatIsRefusedWithItsGuessesIsSentAgain() {
+    long[] ids = adjacent(20 * SPACING);
+    readShortRuns(ids, 0, 10);
+    AtomicBoolean wasRefused = new AtomicBoolean();
+    cluster.always(
+        Request.Fetch.class,
+        call -> {
+          boolean refuses =
+              call.request() instanceof Request.Fetch fetch
+                  && !fetch.guess()
+                  && fetch.queries().size() > 1
+                  && !wasRefused.getAndSet(true);
+          if (refuses) {
+            call.refuse(Reply.Reason.UNAVAILABLE);
+          }
+          return refuses;
+        });
+
+    readShortRuns(ids, 10, 20);
+
+    assertThat(wasRefused).isTrue();
+  }
+
+  private void readShortRuns(long[] ids, int from, int to) {
+    for (int i = from; i < to; i++) {
+      readAll(Arrays.copyOfRange(ids, i * SPACING, i * SPACING + 3));
+    }
   }
 
   @Test
