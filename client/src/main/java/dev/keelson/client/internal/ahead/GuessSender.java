@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the guesses that were paid for, in calls of their own, so that a refusal or a dead shard
- * among them fails no read. Only a few of a miss's own shard go in its call. It keeps what is in flight within the {@link Distance}'s window, and
- * what is unread within the cache's room for guesses.
+ * among them fails no read. Only a few of a miss's own shard go in its call. It keeps what is in
+ * flight within the {@link Distance}'s window, and what is unread within the cache's room for
+ * guesses.
  */
 final class GuessSender {
   private static final int PAGES_A_CALL = 16;
@@ -230,13 +231,15 @@ final class GuessSender {
     guess.unreadBytes = 0;
   }
 
-  private void fill(Call call, ArrayDeque<Guess> queue, double allowedPages, long snapshot, long now) {
+  private void fill(
+      Call call, ArrayDeque<Guess> queue, double allowedPages, long snapshot, long now) {
     Cache cache = session.cache();
     double pages = Math.min(PAGES_A_CALL, allowedPages - pagesInFlight);
     while (!queue.isEmpty() && call.pages + 1 <= pages) {
       Guess guess = queue.removeFirst();
       boolean wanted = guess.state == State.QUEUED && now - guess.sinceNanos < LONGEST_QUEUED_NANOS;
-      List<Ask> asks = wanted ? fetching.asksFor(cache, guess.page, guess.slots, snapshot) : List.of();
+      List<Ask> asks =
+          wanted ? fetching.asksFor(cache, guess.page, guess.slots, snapshot) : List.of();
       if (asks.isEmpty()) {
         dropIfQueued(guess);
       } else {

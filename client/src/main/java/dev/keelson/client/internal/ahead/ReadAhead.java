@@ -106,8 +106,7 @@ public final class ReadAhead implements Session.Participant {
     }
     return session.<@Nullable Companions>callInOrder(
         () ->
-            !cache.isVoid()
-                    && sender.takeToGoWith(page, snapshot) instanceof GuessSender.Call call
+            !cache.isVoid() && sender.takeToGoWith(page, snapshot) instanceof GuessSender.Call call
                 ? new Companions(cache, call)
                 : null);
   }

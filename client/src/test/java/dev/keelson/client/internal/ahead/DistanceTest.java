@@ -25,7 +25,8 @@ class DistanceTest {
   private int callsThatQueue(int calls, int waitMillis) {
     int queueing = 0;
     for (int i = 0; i < calls; i++) {
-      distance.onRoundTrip((long) (1e6 * (waitMillis + 7 * Math.exp(0.77 * random.nextGaussian()))));
+      distance.onRoundTrip(
+          (long) (1e6 * (waitMillis + 7 * Math.exp(0.77 * random.nextGaussian()))));
       queueing += distance.isQueueing() ? 1 : 0;
     }
     return queueing;

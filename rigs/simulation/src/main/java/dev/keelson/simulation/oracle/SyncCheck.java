@@ -12,8 +12,8 @@ import java.util.IdentityHashMap;
 
 /**
  * A sync must reach every commit that any gateway had told of when it arrived, or when the first
- * call of its transaction did if the client allows that. A stale sync seldom makes a stale read, so this catches
- * far sooner what the {@link Oracle} would catch in the end.
+ * call of its transaction did if the client allows that. A stale sync seldom makes a stale read, so
+ * this catches far sooner what the {@link Oracle} would catch in the end.
  */
 public final class SyncCheck implements Tap {
   private static final int KEPT_ARRIVALS = 16;
@@ -36,9 +36,16 @@ public final class SyncCheck implements Tap {
 
   @Override
   public void onArrival(Connection connection, Call call) {
-    ArrayDeque<Arrival> arrivals = lastArrivals.computeIfAbsent(connection, _ -> new ArrayDeque<>());
+    ArrayDeque<Arrival> arrivals =
+        lastArrivals.computeIfAbsent(connection, _ -> new ArrayDeque<>());
     if (call.request() instanceof Request.Sync sync) {
-      owed.put(sync, arrivals.stream().filter(earlier -> earlier.call > sync.afterCall()).mapToLong(Arrival::told).min().orElse(told));
+      owed.put(
+          sync,
+          arrivals.stream()
+              .filter(earlier -> earlier.call > sync.afterCall())
+              .mapToLong(Arrival::told)
+              .min()
+              .orElse(told));
     } else if (call.request() instanceof Request.Open open) {
       owed.put(open, told);
     }
