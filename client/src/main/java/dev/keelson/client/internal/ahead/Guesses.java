@@ -133,7 +133,7 @@ final class Guesses {
   /** Rewards the sources of a guess that has come true. */
   void confirm(Guess guess, Cache cache) {
     boolean timely = cache.views.clock() - guess.madeAt <= TIMELY_TRANSACTIONS;
-    guess.sources.forEach(timely ? Source::reward : Source::onReadLate);
+    guess.sources.forEach(timely ? Source::reward : Source::refund);
     drop(guess);
   }
 

@@ -65,7 +65,7 @@ public final class ReadAhead implements Session.Participant {
   private final Guesses guesses = new Guesses();
   private final ReferenceFollower follower = new ReferenceFollower(distance);
   private final Runs runs = new Runs(distance);
-  private final Source popular = Source.patient(distance);
+  private final Source popular = new Source(distance);
   private final Source readTogether = Source.trusted(distance);
   private final GuessSender sender;
 

@@ -27,7 +27,6 @@ final class Source {
   private final Distance distance;
   private final int cheapness;
   private final boolean imminent;
-  private boolean isPatient;
   private int credit;
   private double readShare;
 
@@ -50,13 +49,6 @@ final class Source {
     return source;
   }
 
-  /** One whose guesses lead to no more of its own, so that they pay however late they are read. */
-  static Source patient(Distance distance) {
-    Source source = new Source(distance);
-    source.isPatient = true;
-    return source;
-  }
-
   /** See {@link Guess#imminent}. */
   boolean isImminent() {
     return imminent;
@@ -76,13 +68,8 @@ final class Source {
     earn(distance.worthOfAWait());
   }
 
-  /** A guess was read long after it was made, which as a rule only gets its cost back. */
-  void onReadLate() {
-    if (isPatient) {
-      reward();
-    } else {
-      earn(1);
-    }
+  void refund() {
+    earn(1);
   }
 
   private void earn(int guesses) {

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 final class Trends {
   /** A page is popular once this share of the sessions, and at least two, miss it in a window. */
-  private static final int SHARE = 10;
+  private static final int SHARE = 6;
 
   private static final long WINDOW_MICROS = 3_000_000;
 
