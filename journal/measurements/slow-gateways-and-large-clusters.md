@@ -52,4 +52,4 @@ Real `drift` at 7,800 a second on six nodes, with a round trip of 3 ms and jitte
 
 - Simulated, 2,000 workstations and three nodes at 1.5 ms an event: no session opened for 34 s, and all 100 calls failed. In the first 6 s the clients asked for 6,800 sessions and sent 16,500 heartbeats. They gave up each opening after a second or two, and began again at the end of another queue.
 - The real `drift` above with TLS, its six nodes on eight cores: waits of up to 29 s, and the backlog outlasted the run.
-- [`ReconnectStorm`](ReconnectStorm.java) with 1,000 lock holders, three nodes on two busy cores: the last was back after 30 and 36 s. In the two runs 8 and 243 calls failed, and a rival took 0 and 3 locks.
+- [`ReconnectStorm`](reconnect-storm.diff) with 1,000 lock holders, three nodes on two busy cores: the last was back after 30 and 36 s. In the two runs 8 and 243 calls failed, and a rival took 0 and 3 locks.
