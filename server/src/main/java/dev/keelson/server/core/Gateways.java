@@ -180,7 +180,10 @@ final class Gateways implements LedgerView.Listener {
         && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
       List<WriterLoad> writers =
           links.stream().flatMap(link -> link.report.writers().stream()).toList();
-      context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers, delays.thread().meanMicros(), delays.meanMicros()));
+      context.send(
+          raft.leader(),
+          new PeerMessage.LoadReport(
+              sessions(), writers, delays.thread().meanMicros(), delays.meanMicros()));
     }
     delays = Delays.NONE;
   }

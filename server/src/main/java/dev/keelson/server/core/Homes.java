@@ -84,10 +84,13 @@ final class Homes {
     }
     List<LoadReport> all = members().stream().map(member -> member.load).toList();
     int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
-    if (sessions >= FEW_SESSIONS * all.size()
-        && slow.judge(from, load, all, context.now())) {
+    if (sessions >= FEW_SESSIONS * all.size() && slow.judge(from, load, all, context.now())) {
       // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
-      move(heard, (int) Math.ceil(SHED * load.sessions()), Math.ceilDiv(sessions, Math.max(1, serving().size() - Math.ceilDiv(serving().size(), 5))));
+      move(
+          heard,
+          (int) Math.ceil(SHED * load.sessions()),
+          Math.ceilDiv(
+              sessions, Math.max(1, serving().size() - Math.ceilDiv(serving().size(), 5))));
     }
   }
 

@@ -83,7 +83,8 @@ final class Roster {
       neededMicros = now;
       members.remove(
           Collections.min(
-              members, Comparator.comparingInt(n -> Objects.requireNonNull(loads.get(n)).sessions())));
+              members,
+              Comparator.comparingInt(n -> Objects.requireNonNull(loads.get(n)).sessions())));
     }
     for (; lacking > 0 && members.size() < MOST; lacking--) {
       topology.nodes().stream()

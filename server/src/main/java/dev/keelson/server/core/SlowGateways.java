@@ -7,8 +7,8 @@ import java.util.Map;
 
 /**
  * Finds the nodes at which workstations wait much longer than at the others, whether those are busy
- * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is closed to
- * referrals for a while, and for twice as long each time that it soon proves slow again.
+ * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is closed
+ * to referrals for a while, and for twice as long each time that it soon proves slow again.
  */
 final class SlowGateways {
   private static final double FACTOR = 1.5;

@@ -30,7 +30,8 @@ final class Evacuation {
 
   private int turn;
 
-  Evacuation(AgentContext context, Sessions sessions, Function<Session, List<Topology.Node>> refugesFor) {
+  Evacuation(
+      AgentContext context, Sessions sessions, Function<Session, List<Topology.Node>> refugesFor) {
     this.refugesFor = refugesFor;
     this.context = context;
     this.sessions = sessions;

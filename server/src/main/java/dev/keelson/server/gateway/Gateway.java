@@ -112,7 +112,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
     this.affinity = new Affinity(context, core, feed, writers::all);
-    this.evacuation = new Evacuation(context, sessions, session -> affinity.refugesFor(writers.of(session)));
+    this.evacuation =
+        new Evacuation(context, sessions, session -> affinity.refugesFor(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
@@ -261,7 +262,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.LeaseStamp(Reply.Stamp stamp) -> heartbeats.onStamp(stamp);
-      case PeerMessage.Homes homes -> affinity.onHomes(homes, writer -> Writers.isActive(writer, context.now()));
+      case PeerMessage.Homes homes ->
+          affinity.onHomes(homes, writer -> Writers.isActive(writer, context.now()));
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
   }

@@ -162,7 +162,9 @@ final class Judge {
             && stall > STALL_MARGIN_MICROS
             && (leading || own.cpuPercent() < FACTOR * typical(peers, Vitals::cpuPercent));
     Outlier found =
-        isOverworked ? null : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
+        isOverworked
+            ? null
+            : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
     boolean queuesBehindItself = isOverworked || movesBulk(own, now);
     if (found != null || (queuesBehindItself && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
       return found;
@@ -213,7 +215,8 @@ final class Judge {
     boolean isBusy = own.cpuPercent() >= BUSY_PERCENT || now < drainedMicros;
     if (reason == Reason.CPU && isBusy) {
       // A follower first loses some workstations, which may be enough.
-      boolean mayPass = !leading || young || now < drainedMicros || own.cpuPercent() >= FULL_PERCENT;
+      boolean mayPass =
+          !leading || young || now < drainedMicros || own.cpuPercent() >= FULL_PERCENT;
       micros = Math.max(micros, mayPass ? BUSY_EVIDENCE_MICROS : ROBBED_EVIDENCE_MICROS);
     } else if (isBusy && young && (reason == Reason.FEED || reason == Reason.LOSS)) {
       micros = BUSY_EVIDENCE_MICROS;

@@ -407,7 +407,12 @@ public sealed interface PeerMessage {
    * @param delayMicros the mean wait for a read index, with that and admission, or 0 if none came
    */
   @Tag(15)
-  record LoadReport(int sessions, List<WriterLoad> writers, @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros, @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros) implements PeerMessage {
+  record LoadReport(
+      int sessions,
+      List<WriterLoad> writers,
+      @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros,
+      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros)
+      implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }
 
@@ -422,7 +427,14 @@ public sealed interface PeerMessage {
    * @param moves for each session that the receiver should send away at once, the node to go to
    */
   @Tag(16)
-  record Homes(HomeTable table, int emptiest, int permille, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> roster, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> closed, @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves) implements PeerMessage {}
+  record Homes(
+      HomeTable table,
+      int emptiest,
+      int permille,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> roster,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> closed,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves)
+      implements PeerMessage {}
 
   /**
    * One replica: whether it has caught up, and up to what number it has checkpointed.

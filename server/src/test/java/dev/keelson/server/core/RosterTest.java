@@ -74,7 +74,8 @@ class RosterTest {
   private static Topology clusterOf(int nodes) {
     return new Topology(
         IntStream.rangeClosed(1, nodes)
-            .mapToObj(id -> new Topology.Node(id, "node" + id, "zone" + Math.min(id / 30, 2), false))
+            .mapToObj(
+                id -> new Topology.Node(id, "node" + id, "zone" + Math.min(id / 30, 2), false))
             .toList(),
         List.of(),
         3);

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
  * <p>A workstation that mostly changes hot objects is referred to the leader instead. Such changes
  * go one after another, and there each takes four hops instead of six.
  *
- * <p>Where every node is a replica of everything, no writer is referred for those reasons.
- * But the leader may order workstations away from any node, and close a slow one to referrals.
+ * <p>Where every node is a replica of everything, no writer is referred for those reasons. But the
+ * leader may order workstations away from any node, and close a slow one to referrals.
  */
 public final class Affinity {
   /** A session's score rises with each change of a hot object, and falls with any other commit. */
