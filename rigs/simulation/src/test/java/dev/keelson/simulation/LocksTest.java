@@ -31,8 +31,9 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client in contact keeps its locks, and they cause no error but a true one. */
 class LocksTest {
@@ -310,12 +311,10 @@ class LocksTest {
     checkThatALockOutlastsAnUplinkQueue(2 * SECONDS);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The lease must cover the new round trip twice",
-      withExceptions = AssertionError.class)
-  void aLockOutlastsARoundTripThatJumpsToUnderFiveSeconds() {
-    checkThatALockOutlastsAnUplinkQueue(3500 * MILLIS);
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3500, 4000, 4500, 4900})
+  void aLockOutlastsARoundTripThatJumpsToUnderFiveSeconds(int millis) {
+    checkThatALockOutlastsAnUplinkQueue(millis * MILLIS);
   }
 
   private void checkThatALockOutlastsAnUplinkQueue(long micros) {

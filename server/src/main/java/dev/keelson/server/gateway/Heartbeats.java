@@ -15,7 +15,9 @@ import dev.keelson.server.wire.PinHold;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Passes on what heartbeats keep alive: leases and pins, to the sequencer. */
 final class Heartbeats {
@@ -23,12 +25,20 @@ final class Heartbeats {
   private static final long GATHER_MICROS = 80_000;
   private static final int MAX_RENEWALS = 64;
 
+  /** A lock's holder sends a heartbeat twice a second. */
+  private static final long OVERDUE_MICROS = 750_000;
+
+  private static final long LEASE_MICROS = Limits.LOCK_LEASE_MILLIS * 1000;
+
   private final AgentContext context;
   private final LedgerView feed;
   private final Forwarder forwarder;
   private final PinRelay pins;
   private final List<PeerMessage.Renew> renewals = new ArrayList<>();
   private final Period gathering = new Period(GATHER_MICROS);
+
+  /** The sessions that renew locks, and when they last did. */
+  private final Map<Session, Long> holders = new LinkedHashMap<>();
 
   /** The leader's last. Each heartbeat is answered with it, and the next one repeats it. */
   private Reply.Stamp stamp = Reply.Stamp.NONE;
@@ -40,8 +50,19 @@ final class Heartbeats {
     this.pins = new PinRelay(context, forwarder);
   }
 
+  /**
+   * A holder that has fallen silent is sent the stamp unasked. Its heartbeats may be in a queue,
+   * and its lease would otherwise have to cover that queue twice.
+   */
   void onStamp(Reply.Stamp latest) {
     stamp = latest;
+    long now = context.now();
+    holders.entrySet().removeIf(one -> one.getKey().closed || now - one.getValue() > LEASE_MICROS);
+    for (Session session : List.copyOf(holders.keySet())) {
+      if (now - session.heardMicros > OVERDUE_MICROS) {
+        session.link.send(new Answer(0, null, latest));
+      }
+    }
   }
 
   void onHeartbeat(Session session, long call, Request.Heartbeat heartbeat) {
@@ -57,6 +78,11 @@ final class Heartbeats {
     if (session.open) {
       session.reservations = heartbeat.reservations();
       notePins(session, heartbeat);
+    }
+    if (heartbeat.lockingClient() != 0) {
+      holders.put(session, context.now());
+    } else {
+      holders.remove(session);
     }
     // Locks need no open session. Opening takes a quorum read, which on long links can outlast
     // them.

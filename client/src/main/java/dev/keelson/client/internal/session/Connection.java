@@ -28,6 +28,9 @@ final class Connection implements Platform.Listener {
   private final Events events;
   volatile boolean open;
 
+  /** Whether the other side has taken the connection, so that dialling again would gain nothing. */
+  volatile boolean accepted;
+
   /** Whether the client is about to move. New calls then wait for the next session. */
   boolean leaving;
 
@@ -56,6 +59,11 @@ final class Connection implements Platform.Listener {
   @Override
   public void onAnswer(Answer answer) {
     events.onAnswer(this, answer);
+  }
+
+  @Override
+  public void onAccepted() {
+    accepted = true;
   }
 
   @Override

@@ -258,12 +258,14 @@ final class Failover {
     if (current.open && standby == null && !current.hasSite()) {
       sites.tick();
     }
-    String failure = liveness.tick(calls.quietNanos(), calls.isWorkDue());
+    // A holder's heartbeats may only be in a queue, and its gateway then goes on sending it stamps.
+    boolean keepsPlace = current.open ? leases.renewsLocks() : current.accepted;
+    String failure = liveness.tick(calls.quietNanos(), calls.isWorkDue(), keepsPlace);
     if (standby != null) {
       standby.tick();
       considerMoving();
     } else if (liveness.isConnectingInSilence()) {
-      dials.onSilentTick(current.address);
+      dials.onSilentTick(current.address, current.accepted);
       considerMoving();
     } else if (current.open
         && liveness.isSuspect()

@@ -56,11 +56,12 @@ final class Heartbeats {
    */
   void tick(Connection current, boolean wantsPing, BooleanSupplier isRelying) {
     boolean hasUsage = usage.tick(platform.nanoTime()) && current.open;
-    if (leases.tick(cache.get().views.pins(platform.nanoTime()))
-        || hasUsage
-        || liveness.wantsPing()
-        || wantsPing
-        || roundTrips.takePing()) {
+    long[] pins = cache.get().views.pins(platform.nanoTime());
+    boolean isDue = leases.tick(pins) || hasUsage || liveness.wantsPing() || wantsPing;
+    // While one ping waits in a silent node's queue, another would only lengthen that.
+    boolean isNeedless =
+        liveness.isSilent() && calls.heartbeatWaitNanos() > 0 && leases.holdsNothing(pins);
+    if (!isNeedless && (isDue || roundTrips.takePing())) {
       send();
     }
     if (current.open && !probing && liveness.wantsProbe(isRelying.getAsBoolean())) {

@@ -112,6 +112,11 @@ public final class Leases {
     ticksSinceCall = 0;
   }
 
+  /** Whether a heartbeat would keep nothing alive but the session. */
+  boolean holdsNothing(long[] pins) {
+    return lockingClient == 0 && reservations.isEmpty() && pins.length + announced.length == 0;
+  }
+
   /** Whether a heartbeat is due. */
   boolean tick(long[] pins) {
     ticksSinceCall++;

@@ -36,6 +36,12 @@ public final class Liveness {
   private static final int SILENT_TICKS = 6;
   private static final int CONNECTING_TICKS = 8;
 
+  /**
+   * How long a client keeps its place at a node that has taken its connection, unless another
+   * answers. Starting again would cost a handshake, and end at the back of such a queue.
+   */
+  private static final int QUEUED_TICKS = 64;
+
   private static final int SILENCE_REMEMBERED_TICKS = 40;
   private static final int PROBE_TICKS = 4;
   private static final int STALLED_TICKS = 12;
@@ -191,8 +197,9 @@ public final class Liveness {
    *
    * @param quietNanos for how long the gateway has sent nothing while an answer was due
    * @param workDue whether a call other than a heartbeat is unanswered
+   * @param keepsPlace whether a silent gateway is worth a long wait, unless another answers
    */
-  @Nullable String tick(long quietNanos, boolean workDue) {
+  @Nullable String tick(long quietNanos, boolean workDue, boolean keepsPlace) {
     silentTicks = quietNanos < QUIET_NANOS ? 0 : heard ? 1 : silentTicks + 1;
     if (++ticksSinceLongest > SILENCE_REMEMBERED_TICKS) {
       longestSilence = 0;
@@ -211,7 +218,11 @@ public final class Liveness {
     // With no other node to turn to, leaving only helps a call that waits on a dead network.
     int openTicks = SILENT_TICKS * (workDue && slowTicks == 0 ? 1 : MAX_PATIENCE);
     int limit = Math.max(silenceLimit(), PASSES * slowTicks);
-    if (silentTicks >= Math.max(limit, connecting ? CONNECTING_TICKS : openTicks)) {
+    limit = Math.max(limit, connecting ? CONNECTING_TICKS : openTicks);
+    if (keepsPlace && silentTicks >= SLOW_TICKS) {
+      stalledTicks = 0; // A node that answers nothing at all says nothing of its quorum.
+    }
+    if (silentTicks >= (keepsPlace ? Math.max(limit, QUEUED_TICKS) : limit)) {
       return FELL_SILENT;
     }
     return isStalled() ? "it cannot reach a quorum" : null;

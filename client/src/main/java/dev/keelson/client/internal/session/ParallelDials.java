@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParallelDials {
   private static final int FIRST_DIAL_TICKS = 2;
+  private static final int BUSY_FACTOR = 4;
 
   private final Standby.Factory standbys;
   private final KnownGateways gateways;
@@ -45,8 +46,10 @@ final class ParallelDials {
   }
 
   /** The session's new connection to this address has been silent for a tick. */
-  void onSilentTick(String connecting) {
-    if (++silentTicks >= nextDialTicks) {
+  void onSilentTick(String connecting, boolean isQueued) {
+    // One node that takes a connection and says nothing may be frozen. Two are more likely busy.
+    boolean areBusy = isQueued && dials.stream().anyMatch(Standby::isQueued);
+    if (++silentTicks >= (areBusy ? BUSY_FACTOR : 1) * nextDialTicks) {
       nextDialTicks *= 2;
       dial(gateways.all().reversed(), connecting, 1);
     }

@@ -391,6 +391,11 @@ final class SiteLink implements Link {
     }
 
     @Override
+    public void onAccepted() {
+      listener.onAccepted();
+    }
+
+    @Override
     public void onProgress() {
       listener.onProgress();
     }

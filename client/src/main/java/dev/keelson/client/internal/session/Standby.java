@@ -58,6 +58,7 @@ final class Standby implements Platform.Listener {
   private final Dialer dialer;
   private final int attemptsLeft;
   private volatile Platform.@Nullable Listener adopter;
+  private volatile boolean accepted;
   private boolean answered;
   private boolean closed;
   private int pings;
@@ -84,6 +85,15 @@ final class Standby implements Platform.Listener {
 
   boolean isReady() {
     return answered && !closed;
+  }
+
+  /** Whether its node has taken the connection, and has yet to answer. */
+  boolean isQueued() {
+    return accepted && !answered && !closed;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Whether its node has a queue, so that a move would only begin the wait again. */
@@ -122,6 +132,9 @@ final class Standby implements Platform.Listener {
   /** Passes all that the link hears from now on to another listener. */
   Platform.Link adopt(Platform.Listener listener) {
     adopter = listener;
+    if (accepted) {
+      listener.onAccepted();
+    }
     return link;
   }
 
@@ -129,6 +142,14 @@ final class Standby implements Platform.Listener {
   public void onAnswer(Answer answer) {
     if (noteUnlessAdopted(this::onAnswered) instanceof Platform.Listener listener) {
       listener.onAnswer(answer);
+    }
+  }
+
+  @Override
+  public void onAccepted() {
+    accepted = true;
+    if (adopter instanceof Platform.Listener listener) {
+      listener.onAccepted();
     }
   }
 

@@ -21,7 +21,7 @@ class PatienceTest {
     liveness.onConnecting();
     for (long nanos = 0; nanos < 1_000_000_000; nanos += Liveness.TICK_NANOS) {
       liveness.onReply(new Reply.Committed(1));
-      assertThat(liveness.tick(0, true)).isNull();
+      assertThat(liveness.tick(0, true, false)).isNull();
     }
     assertThat(ticksUntilFailure()).isEqualTo(first);
   }
@@ -36,7 +36,7 @@ class PatienceTest {
   void isLeastIfAnotherGatewayAnswers() {
     welcome("a:1", "b:1");
     for (long nanos = 0; nanos < 500_000_000; nanos += Liveness.TICK_NANOS) {
-      assertThat(liveness.tick(Liveness.TICK_NANOS, true)).isNull();
+      assertThat(liveness.tick(Liveness.TICK_NANOS, true, false)).isNull();
     }
     assertThat(liveness.isWorthLeaving()).isTrue();
   }
@@ -46,7 +46,7 @@ class PatienceTest {
     welcome("a:1", "b:1");
     liveness.onAnsweredAfter(16);
     for (int tick = 0; tick < 32; tick++) {
-      assertThat(liveness.tick(Liveness.TICK_NANOS, true)).isNull();
+      assertThat(liveness.tick(Liveness.TICK_NANOS, true, false)).isNull();
       assertThat(liveness.isSuspect()).isFalse();
     }
   }
@@ -56,7 +56,7 @@ class PatienceTest {
     welcome("a:1", "b:1");
     liveness.onAnsweredAfter(16);
     for (int tick = 0; tick < 100; tick++) {
-      assertThat(liveness.tick(Liveness.TICK_NANOS, false)).isNull();
+      assertThat(liveness.tick(Liveness.TICK_NANOS, false, false)).isNull();
       if (liveness.wantsPing()) {
         liveness.onReply(Reply.Stamp.NONE);
       }
@@ -86,13 +86,13 @@ class PatienceTest {
   private int ticksUntilSuspectAfterAnswersIn(int... delays) {
     for (int delay : delays) {
       for (int tick = 0; tick < delay; tick++) {
-        var _ = liveness.tick(tick == 0 ? 0 : Liveness.TICK_NANOS, false);
+        var _ = liveness.tick(tick == 0 ? 0 : Liveness.TICK_NANOS, false, false);
       }
       liveness.onReply(Reply.Stamp.NONE);
     }
     int ticks = 0;
     for (; !liveness.isSuspect(); ticks++) {
-      var _ = liveness.tick(Liveness.TICK_NANOS, false);
+      var _ = liveness.tick(Liveness.TICK_NANOS, false, false);
     }
     return ticks;
   }
@@ -110,7 +110,7 @@ class PatienceTest {
   /** Until the gateway is left, with no other one to move to. */
   private int silentTicks() {
     int ticks = 1;
-    while (liveness.tick(Liveness.TICK_NANOS, true) == null) {
+    while (liveness.tick(Liveness.TICK_NANOS, true, false) == null) {
       ticks++;
     }
     return ticks;

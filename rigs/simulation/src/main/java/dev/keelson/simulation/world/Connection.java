@@ -118,6 +118,7 @@ public final class Connection {
       down.send(client::onClosed);
     } else {
       server = new GatewayEnd(host, principal);
+      down.send(() -> workstation.program().run(client.listener::onAccepted));
     }
   }
 
