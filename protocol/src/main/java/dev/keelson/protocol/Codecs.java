@@ -82,6 +82,8 @@ final class Codecs {
   /** A small record, the header of an array in it, and its place in a list. */
   private static final int ELEMENT_HEAP_BYTES = 64;
 
+  private static final long[] NO_LONGS = {};
+
   private static final Form LONG = of("long", "Long", long.class);
   private static final Form INT = of("int", "Int", int.class);
   private static final Map<Class<?>, Form> BASIC =
@@ -364,7 +366,11 @@ final class Codecs {
   }
 
   static void writeString(String text, Output out) {
-    writeBytes(text.getBytes(UTF_8), out);
+    if (text.isEmpty()) {
+      out.writeVarLong(0);
+    } else {
+      writeBytes(text.getBytes(UTF_8), out);
+    }
   }
 
   static String readString(Input in) {
@@ -496,7 +502,8 @@ final class Codecs {
   }
 
   static long[] readLongs(Input in) {
-    long[] values = new long[in.readCount(Long.BYTES)];
+    int count = in.readCount(Long.BYTES);
+    long[] values = count == 0 ? NO_LONGS : new long[count];
     long previous = 0;
     for (int i = 0; i < values.length; i++) {
       long zigzag = in.readVarLong();

@@ -130,7 +130,11 @@ public final class ObjectSet {
   }
 
   static ObjectSet read(Input in) {
-    long[] pages = new long[in.readCount(PAGE_HEAP_BYTES)];
+    int count = in.readCount(PAGE_HEAP_BYTES);
+    if (count == 0) {
+      return EMPTY;
+    }
+    long[] pages = new long[count];
     long[] masks = new long[pages.length];
     long previous = -1;
     for (int i = 0; i < pages.length; i++) {

@@ -106,7 +106,7 @@ public class Sequencing {
         new SequencerAgent(
             new SequencerContext(context, host::send), host.mailbox(Agent.CORE, proposals::add));
     var group = new LogEvent.Leading(1, List.of(1), List.of(1), Set.of(1), true, 0, 0, 0);
-    sequencer.onEvent(new LogEvent.Established(group, ledger, feed.changes(), 1));
+    sequencer.onEvent(new LogEvent.Established(group, ledger, feed.recallChanges(), 1));
     for (int i = 0; i < clients.length; i++) {
       Principal writer = new Principal(NAME, Principal.Role.WRITER);
       sequencer.onMessage(GATEWAY, new PeerMessage.Forward(0, writer, new Request.Register()));

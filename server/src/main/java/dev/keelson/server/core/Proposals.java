@@ -184,7 +184,7 @@ final class Proposals {
       established = true;
       mailbox.send(
           new LogEvent.Established(
-              group(), feed.ledger().copy(), feed.changes().copy(), raft.appliedIndex()));
+              group(), feed.ledger().copy(), feed.recallChanges(), raft.appliedIndex()));
     }
   }
 

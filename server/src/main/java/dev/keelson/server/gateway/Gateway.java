@@ -206,7 +206,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     revocations.catchUp();
     siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
-    keepValues(decision, writes);
+    if (!writes.isEmpty() && (decision.isKept() || changesSharedPage(decision))) {
+      keepValues(decision, writes);
+    }
     sessions.onDecision(decision, writes, Writers.sessionOf(commits.writerOf(decision.commit())));
   }
 
@@ -258,6 +260,15 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.Homes homes -> affinity.onHomes(homes);
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
+  }
+
+  private boolean changesSharedPage(Decision decision) {
+    for (long id : decision.commit().written()) {
+      if (values.sharedPages.has(Ids.page(id))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Keeps what the replicas may not have yet, and what the next fetch of a busy page will want. */

@@ -29,12 +29,11 @@ public sealed interface ToGateway {
     @Override
     public long bytes() {
       long bytes = 0;
-      for (List<Write> ofCommit : writes) {
-        bytes += Staged.weightOf(ofCommit);
-      }
+      int commits = 0;
       for (Command command : batch.commands()) {
         if (command instanceof Command.Commit commit) {
           bytes += (long) Long.BYTES * commit.idCount();
+          bytes += writes.get(commits++).isEmpty() ? 0 : (commit.kibibytes() + 1L) << 10;
         }
       }
       return bytes;

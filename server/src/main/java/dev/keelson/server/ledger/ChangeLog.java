@@ -19,6 +19,7 @@ import java.util.List;
  */
 public final class ChangeLog {
   private static final int MAX_BUCKETS = 1 << 18;
+  private static final int NEIGHBOUR_BITS = 8;
   private static final int MAX_CONFLICTS = 64;
 
   /**
@@ -52,19 +53,6 @@ public final class ChangeLog {
     this.ring = new long[CHANGE_LONGS * capacity];
     this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MAX_BUCKETS)];
     this.completeAfter = completeAfter;
-  }
-
-  private ChangeLog(ChangeLog original) {
-    capacity = original.capacity;
-    ring = original.ring.clone();
-    buckets = original.buckets.clone();
-    nextPosition = original.nextPosition;
-    completeAfter = original.completeAfter;
-  }
-
-  /** A log with the same changes, which shares nothing with this one. */
-  public ChangeLog copy() {
-    return new ChangeLog(this);
   }
 
   /** Every change after this commit number is known. */
@@ -260,7 +248,8 @@ public final class ChangeLog {
     return CHANGE_LONGS * ((int) position & (capacity - 1));
   }
 
+  /** Pages that are used together are mostly neighbours, so their buckets are too. */
   private int bucketOf(long page) {
-    return (int) HashCommon.mix(page) << 1 & (buckets.length - 1);
+    return (int) (HashCommon.mix(page >>> NEIGHBOUR_BITS) + page) << 1 & (buckets.length - 1);
   }
 }

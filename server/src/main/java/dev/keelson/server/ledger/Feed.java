@@ -44,15 +44,19 @@ public final class Feed extends LedgerView implements StateMachine {
     }
   }
 
-  /** Only the sequencer looks at the core's changes, and seldom further back than a second. */
+  /** The sequencer seldom looks further back than a second. */
   private static final int MAX_REMEMBERED_CHANGES = 1 << 20;
 
+  /** A new leader decodes this much of the log, some 10,000 commits, while all others wait. */
+  private static final int MAX_RECALLED_BYTES = 512 << 10;
+
+  private final int rememberedChanges;
   private final Output scratch = new Output();
   private List<Unsettled> unsettled = new ArrayList<>();
   private long voterChanges;
 
   public Feed(Tuning tuning) {
-    super(Math.min(MAX_REMEMBERED_CHANGES, tuning.rememberedChanges()));
+    rememberedChanges = Math.min(MAX_REMEMBERED_CHANGES, tuning.rememberedChanges());
   }
 
   /** The topologies that an entry of the log would put in force. */
@@ -69,6 +73,28 @@ public final class Feed extends LedgerView implements StateMachine {
   public static Stream<Staged> writesIn(byte[] data) {
     return Decision.allIn(Batch.CODEC.decode(data), 0).stream()
         .flatMap(decision -> decision.loggedParts().stream());
+  }
+
+  /**
+   * The last changes, for a new leader to validate against (I2). They reach back as far as the
+   * decisions are kept without a gap. It refuses a commit whose gateway was further behind.
+   */
+  public ChangeLog recallChanges() {
+    long after = ledger().commitNumber();
+    int first = unsettled.size();
+    for (long bytes = 0; first > 0 && bytes < MAX_RECALLED_BYTES; first--) {
+      Unsettled entry = unsettled.get(first - 1);
+      if (entry.throughNumber != after) {
+        break;
+      }
+      after = entry.afterNumber;
+      bytes += entry.batch.length;
+    }
+    ChangeLog changes = new ChangeLog(rememberedChanges, after);
+    for (Unsettled entry : unsettled.subList(first, unsettled.size())) {
+      entry.decisions().forEach(decision -> changes.add(decision.commit(), decision.number()));
+    }
+    return changes;
   }
 
   public int unsettledBatches() {

@@ -513,6 +513,15 @@ public final class Ledger {
 
   public void apply(Command command) {
     switch (command) {
+      case Command.Commit commit -> {
+        commitNumber++;
+        endLapsedLocks(commit);
+        // A deferred commit stands even if its client has been forgotten meanwhile.
+        boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
+        if (!isOutline && (!wasDeferred || clients.nameOf(commit.id().client()) != null)) {
+          clients.settle(commit.id(), commitNumber);
+        }
+      }
       case Command.Fence _,
           Command.TimeAsked _,
           Command.Register _,
@@ -525,15 +534,6 @@ public final class Ledger {
           Command.ReleaseClaim _,
           Command.BreakClaim _
           when isOutline -> {}
-      case Command.Commit commit -> {
-        commitNumber++;
-        endLapsedLocks(commit);
-        // A deferred commit stands even if its client has been forgotten meanwhile.
-        boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
-        if (!isOutline && (!wasDeferred || clients.nameOf(commit.id().client()) != null)) {
-          clients.settle(commit.id(), commitNumber);
-        }
-      }
       case Command.Defer defer -> {
         endLapsedLocks(defer.commit());
         deferred.put(defer.commit().stageKey(), defer);

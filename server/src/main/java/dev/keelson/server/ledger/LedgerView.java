@@ -1,5 +1,7 @@
 package dev.keelson.server.ledger;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
@@ -7,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The ledger and the recent changes at one agent's place in the feed. The core has one, and so has
- * each gateway, which the core sends the same batches.
+ * The ledger at one agent's place in the feed. The core has one, and so has each gateway, which the
+ * core sends the same batches. A gateway's also has the recent changes.
  */
 public class LedgerView {
   /** Follows the feed. The ledger already holds what is being reported. */
@@ -28,7 +30,7 @@ public class LedgerView {
     default void onGap(long lastNumber) {}
   }
 
-  private final ChangeLog changes;
+  private final @Nullable ChangeLog changes;
   private final List<Listener> listeners = new ArrayList<>();
   private Ledger ledger =
       new Ledger(Ledger.Image.founded(0, new Topology(List.of(), List.of(), 0)));
@@ -36,6 +38,11 @@ public class LedgerView {
   /** A view of no database yet, which will remember this many changes, a power of two. */
   public LedgerView(int rememberedChanges) {
     changes = new ChangeLog(rememberedChanges, 0);
+  }
+
+  /** One that remembers no changes. */
+  LedgerView() {
+    changes = null;
   }
 
   public final void subscribe(Listener listener) {
@@ -48,7 +55,7 @@ public class LedgerView {
   }
 
   public final ChangeLog changes() {
-    return changes;
+    return Objects.requireNonNull(changes);
   }
 
   public final long identity() {
@@ -62,7 +69,9 @@ public class LedgerView {
   public final void apply(Batch batch) {
     for (Command command : batch.commands()) {
       if (command instanceof Command.Commit commit) {
-        changes.expect(commit.written());
+        if (changes != null) {
+changes.expect(commit.written());
+}
         ledger.expect(commit);
       }
     }
@@ -73,9 +82,11 @@ public class LedgerView {
       ledger.apply(command);
       if (command instanceof Command.Commit commit) {
         Decision decision = Decision.at(batch, place, ledger.commitNumber());
-        changes.add(commit, decision.number());
-        for (Listener listener : listeners) {
-          listener.onDecision(decision);
+if (changes != null) {
+changes.add(commit, decision.number());
+}
+        for (int i = 0; i < listeners.size(); i++) {
+          listeners.get(i).onDecision(decision);
         }
       } else if (command instanceof Command.Restoring || command instanceof Command.Promote) {
         listeners.forEach(Listener::onAudienceChanged);
@@ -94,7 +105,9 @@ public class LedgerView {
   public final void skipTo(Ledger later) {
     long lastNumber = ledger.commitNumber();
     ledger = later;
-    changes.skipTo(ledger.commitNumber());
+if (changes != null) {
+changes.skipTo(ledger.commitNumber());
+}
     listeners.forEach(listener -> listener.onGap(lastNumber));
     listeners.forEach(Listener::onRearranged);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.server.shard;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.History;
@@ -94,22 +96,24 @@ final class PageRepairs {
   private void onRange(Replica replica, RangeAt range, ReadResult result) {
     asking = false;
     long shardEndId = Ids.firstOf(replica.shard() + 1);
-    ChangeLog changes = feed.changes();
     if (result.status() != Status.OK
-        || range.snapshot() < changes.completeAfter()
+        || range.snapshot() < feed.ledger().shard(replica.shard()).floor()
         || !replica.equals(replicas.apply(replica.shard()))
         || !replica.isReady()) {
       retryMicros = context.now() + RETRY_MICROS;
       nextId = shardEndId; // The other shards get their turn.
       return;
     }
+    LongOpenHashSet replaced = new LongOpenHashSet();
+    feed.replay(
+        replica.shard(),
+        range.snapshot(),
+        decision -> replaced.addAll(LongArrayList.wrap(decision.idsOn(replica.shard()))));
     for (Version version : result.versions()) {
       // A version that has been replaced meanwhile is hidden anyway, and must not come back on top.
       long id = version.id();
       if (damaged.contains(Ids.page(id))
-          && changes.newest(
-                  Ids.page(id), Ids.bit(id), range.snapshot(), Long.MAX_VALUE, new ArrayList<>())
-              == 0) {
+          && !replaced.contains(id)) {
         history.add(id, version.number(), version.kind() == Version.Kind.DELETED, version.bytes());
       }
     }

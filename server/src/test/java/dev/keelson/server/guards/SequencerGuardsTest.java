@@ -88,6 +88,20 @@ class SequencerGuardsTest {
   }
 
   @Test
+  void newLeaderRefusesWhatItCannotCheckSinceTheDecisionsAreCheckpointed() {
+    Decide late = stage(put(a, "2"));
+    bob.commit(put(a, "1"));
+    List.of(1, 2, 3).forEach(cluster::awaitCheckpoint);
+    cluster.runUntil(
+        () ->
+            cluster.status(1).gauges().stream()
+                .anyMatch(gauge -> gauge.name().equals("unsettled_batches") && gauge.value() == 0));
+    startNewTerm();
+    assertRefused(
+        cluster.decide(Cluster.with(late, "expiryMillis", Long.MAX_VALUE)), Reason.TOO_OLD);
+  }
+
+  @Test
   void requestOlderThanTheSequencerRemembersIsRefused() {
     Decide late = stage(put(a, "2"));
     bob.commit(put(a, "1"));

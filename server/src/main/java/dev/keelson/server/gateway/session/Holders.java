@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.session;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -90,6 +91,15 @@ final class Holders {
       }
     }
     cells[2 * cell + 1] = union;
+  }
+
+  /** Visits each key, with at least the bits that are held. */
+  void forEach(LongLongBiConsumer visitor) {
+    for (int at = 0; at < cells.length; at += 2) {
+      if (cells[at] != 0) {
+        visitor.accept(~cells[at], cells[at + 1]);
+      }
+    }
   }
 
   /** Drops these seats from every key. */

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The table is cut into segments by hash. Each grows and is swept by itself, so that neither
  * holds up the gateway.
+ *
+ * <p>In a large cluster most commits change nothing that a gateway's sessions hold. A filter says so
+ * without a look at the table. It may err only towards "held" (I5). Forgotten pages leave it when it
+ * is rebuilt, which is due once it has grown by half.
  */
 public final class Interest {
   private static final int SWEEP_WEIGHT = 20_000;
@@ -31,6 +35,9 @@ public final class Interest {
   private static final int SEGMENT_WEIGHT = 1 << 17;
 
   private static final int MAX_SEGMENTS = 1 << 12;
+
+  /** A filter with no more pages is not worth rebuilding. */
+  private static final int FEW_PAGES = 16;
 
   /** The extents and pages that hash alike. */
   private static final class Segment {
@@ -62,6 +69,14 @@ public final class Interest {
 
   /** How many segments the sweep has done. */
   private int swept;
+
+  private PageFilter held = new PageFilter(0);
+  private int rebuildAtPages = FEW_PAGES;
+
+  /** The next filter, which has the first {@link #filtered} segments and all that is new. */
+  private @Nullable PageFilter nextHeld;
+
+  private int filtered;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
@@ -139,6 +154,15 @@ public final class Interest {
     loaded = sum;
   }
 
+  /** False only if no session tracks any of these objects. */
+  boolean mayHoldAny(long[] ids) {
+    boolean any = false;
+    for (long id : ids) {
+      any |= held.mayHave(Ids.page(id));
+    }
+    return any;
+  }
+
   /** Makes it quicker to collect these objects' holders next, with cache misses that overlap. */
   void expect(long[] ids) {
     long sum = 0;
@@ -195,8 +219,10 @@ public final class Interest {
   void collectHolders(long id, IntArrayList seats) {
     seats.clear();
     long page = Ids.page(id);
+    if (held.mayHave(page)) {
     wholes(extent(page)).collect(extent(page), bit(page), seats);
     collectPartHolders(page, Ids.bit(id), seats);
+}
   }
 
   /** The sessions that track any of these objects. It looks at each of their entries once. */
@@ -218,8 +244,42 @@ public final class Interest {
     return found.stream().mapToObj(bySeat::get).filter(Objects::nonNull).toList();
   }
 
-  /** Does a bounded part of a pass that frees closed sessions' entries, and then their seats. */
+  /** Does a bounded part of the upkeep. */
   void sweep() {
+    sweepSeats();
+    rebuildFilter();
+  }
+
+  private void rebuildFilter() {
+    if (nextHeld == null && held.size() > rebuildAtPages) {
+      nextHeld = new PageFilter(held.size());
+      filtered = 0;
+    }
+    if (nextHeld instanceof PageFilter next) {
+      for (long work = 0; filtered < segments.length && work < SWEEP_WEIGHT; filtered++) {
+        Segment segment = segments[filtered];
+        segment.wholes.forEach(next::addAll);
+        segment.lone.forEachPage(next::add);
+        segment.parts.forEach((page, _) -> next.add(page));
+        work += segment.weight();
+      }
+      if (filtered == segments.length) {
+        held = next;
+        nextHeld = null;
+        rebuildAtPages = Math.max(FEW_PAGES, held.size() + held.size() / 2);
+      }
+    }
+  }
+
+  private void noteHeld(long extent, long pages) {
+    held.addAll(extent, pages);
+    if (nextHeld != null) {
+      nextHeld.addAll(extent, pages);
+    }
+  }
+
+  /** Frees closed sessions' entries, and after a whole pass their seats. */
+  private void sweepSeats() {
     if (sweeping.isEmpty()) {
       if (vacated.isEmpty()) {
         return;
@@ -266,6 +326,7 @@ public final class Interest {
     Holders wholes = wholes(extent);
     weight -= wholes.weight();
     wholes.set(session.seat, extent, after);
+    noteHeld(extent, after);
     weight += wholes.weight();
     charge(session, before, after);
   }
@@ -276,6 +337,7 @@ public final class Interest {
       weight -= segment.weight();
       boolean isLone = segment.lone.trySet(session.seat, page, after);
       segment.parts.set(session.seat, page, isLone ? 0 : after);
+      noteHeld(extent(page), after == 0 ? 0 : bit(page));
       weight += segment.weight();
       charge(session, before, after);
     }

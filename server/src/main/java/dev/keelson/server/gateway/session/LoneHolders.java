@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.session;
 
+import java.util.function.LongConsumer;
 import dev.keelson.protocol.Ids;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -67,6 +68,14 @@ final class LoneHolders {
     for (int cell = home(page); objects[cell] != 0; cell = next(cell)) {
       if (isOn(cell, page) && (slots & Ids.bit(~objects[cell])) != 0) {
         found.add(seats[cell]);
+      }
+    }
+  }
+
+  void forEachPage(LongConsumer visitor) {
+    for (long object : objects) {
+      if (object != 0) {
+        visitor.accept(Ids.page(~object));
       }
     }
   }

@@ -114,7 +114,10 @@ public final class Sessions implements Backlogs.Listener {
 
   /** See {@link Backlogs#onDecision}. */
   public void onDecision(Decision decision, List<Write> writes, @Nullable Session writer) {
-    backlogs.onDecision(decision, writes, writer);
+    if (interest.mayHoldAny(decision.commit().written())
+        || interest.mayHoldAny(decision.commit().deleted())) {
+      backlogs.onDecision(decision, writes, writer);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.session;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
@@ -166,6 +167,31 @@ class InterestTest {
       assertThat(holders(ids[i]))
           .isEqualTo(i / each % 2 == 0 ? List.of() : List.of(connect(i / each)));
     }
+  }
+
+  @Test
+  void theFilterHidesNoHolderWhileItIsRebuiltAndLosesForgottenPages() {
+    interest = new Interest(1 << 24);
+    Session session = connect(1);
+    SplittableRandom random = new SplittableRandom(6);
+    long[] pages = random.longs(0, 1 << 30).distinct().limit(60_000).toArray();
+    for (int i = 0; i < pages.length; i++) {
+      interest.track(session, pages[i], i % 3 == 0 ? 1 : Ids.ALL_SLOTS);
+      // A whole page becomes a part, in another segment.
+      interest.forget(session, pages[random.nextInt(i + 1)], 2);
+      if (i % 500 == 0) {
+        interest.sweep();
+      }
+    }
+    for (long page : pages) {
+      assertThat(holders(Ids.of(page, 0))).containsExactly(session);
+      interest.forget(session, page, Ids.ALL_SLOTS);
+    }
+
+    random.longs(60_000, 1 << 30, 1L << 31).forEach(page -> interest.track(session, page, 1));
+    IntStream.range(0, 200).forEach(_ -> interest.sweep());
+    assertThat(Arrays.stream(pages).filter(page -> interest.mayHoldAny(new long[] {page << 6})))
+        .hasSizeLessThan(pages.length / 10);
   }
 
   private List<Session> holders(long id) {
