@@ -191,7 +191,7 @@ final class Nemesis implements Tap {
     }
     if (ambush == Fault.CRASH_ON_DECIDE
         && (message instanceof PeerMessage.Decide
-            || message instanceof PeerMessage.DecideOnceStaged)) {
+            || message instanceof PeerMessage.DecideRound)) {
       Machine leader = cluster.machine(to);
       lose(muteIn, leader, PeerMessage.Append.class);
       spring(leader, world.spread(1, 10 * network.conditions().latencyMicros()));

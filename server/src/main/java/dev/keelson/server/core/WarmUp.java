@@ -146,10 +146,9 @@ public final class WarmUp {
               "",
               List.of(),
               null);
-      context.send(raft.leader(), new PeerMessage.DecideOnceStaged(request));
-      var stored = List.of(new PeerMessage.PartResult(call, 0, PeerMessage.Status.OK));
+      context.send(raft.leader(), new PeerMessage.DecideRound(call, List.of(request), 1));
       members.forEach(
-          replica -> replica.context.send(raft.leader(), new PeerMessage.Durable(stored)));
+          replica -> replica.context.send(raft.leader(), new PeerMessage.RoundDurable(call, 1)));
     }
 
     private void forward(Request.Sequenced request) {

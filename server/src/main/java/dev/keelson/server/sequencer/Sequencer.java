@@ -109,8 +109,11 @@ final class Sequencer {
           loggedWrites.answer(from, forward.call(), reply);
         }
       }
-      case PeerMessage.DecideOnceStaged(Decide request) -> staging.onRequest(from, request);
-      case PeerMessage.Durable durable -> staging.onDurable(from, durable);
+      case PeerMessage.DecideRound round -> staging.onRequests(from, round);
+      case PeerMessage.RoundDurable durable -> staging.onDurable(from, durable);
+      case PeerMessage.DecideOnceStaged(Decide request) ->
+          context.send(from, new PeerMessage.StageFirst(request.call()));
+      case PeerMessage.Durable _ -> {}
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Renewals renewals -> renewals.all().forEach(this::renew);
       case PeerMessage.Release release ->

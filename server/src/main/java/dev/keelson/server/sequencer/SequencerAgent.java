@@ -62,6 +62,8 @@ public final class SequencerAgent implements Agent, PeerReceiver {
       decline(from, decide.call());
     } else if (message instanceof PeerMessage.DecideOnceStaged(PeerMessage.Decide decide)) {
       context.send(from, new PeerMessage.StageFirst(decide.call()));
+    } else if (message instanceof PeerMessage.DecideRound round) {
+      round.requests().forEach(one -> context.send(from, new PeerMessage.StageFirst(one.call())));
     } else if (message instanceof PeerMessage.Forward forward) {
       decline(from, forward.call());
     }

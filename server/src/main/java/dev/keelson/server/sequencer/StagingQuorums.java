@@ -1,5 +1,7 @@
 package dev.keelson.server.sequencer;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import java.util.List;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
@@ -23,23 +25,34 @@ import org.jspecify.annotations.Nullable;
 final class StagingQuorums {
   private static final long PATIENCE_MICROS = 80_000;
 
-  private static final class Tally {
+  private static final class Round {
     final long sinceMicros;
 
-    /** Each is a shard and a node. */
-    final LongArrayList copies = new LongArrayList(3);
+    /** By node, the places that it has confirmed. */
+    final Int2LongArrayMap confirmed = new Int2LongArrayMap(4);
 
-    /** The node that sent {@link #request}. */
     int gateway;
 
-    /**
-     * The request that waits for the quorums. It is null before it arrives, and once it is passed
-     * on.
-     */
-    @Nullable Decide request;
+    /** Empty before they arrive, and once all are passed on. */
+    List<Decide> requests = List.of();
 
-    Tally(long sinceMicros) {
+    long firstPlaces;
+
+    /** The first places of the requests that still wait. */
+    long waiting;
+
+    Round(long sinceMicros) {
       this.sinceMicros = sinceMicros;
+    }
+
+    /** The request that begins at the place with this bit. */
+    Decide requestAt(long firstPlace) {
+      return requests.get(Long.bitCount(firstPlaces & (firstPlace - 1)));
+    }
+
+    /** The places from that one up to the next request's. */
+    long placesFrom(long firstPlace) {
+      return Long.lowestOneBit(firstPlaces & (-firstPlace << 1)) - firstPlace;
     }
   }
 
@@ -47,8 +60,8 @@ final class StagingQuorums {
   private final Supplier<Topology> topology;
   private final BiConsumer<Integer, Decide> onStaged;
 
-  /** By stage key, oldest first. Answers may come before their request. */
-  private final Long2ObjectLinkedOpenHashMap<Tally> tallies = new Long2ObjectLinkedOpenHashMap<>();
+  /** Oldest first. Answers may come before their requests. */
+  private final Long2ObjectLinkedOpenHashMap<Round> rounds = new Long2ObjectLinkedOpenHashMap<>();
 
   StagingQuorums(
       AgentContext context, Supplier<Topology> topology, BiConsumer<Integer, Decide> onStaged) {
@@ -57,68 +70,76 @@ final class StagingQuorums {
     this.onStaged = onStaged;
   }
 
-  void onRequest(int gateway, Decide request) {
-    Tally tally = tallyOf(request.commit().stageKey());
-    tally.gateway = gateway;
-    tally.request = request;
-    passOnIfStaged(tally);
+  void onRequests(int gateway, PeerMessage.DecideRound message) {
+    Round round = roundOf(message.round());
+    round.gateway = gateway;
+    round.requests = message.requests();
+    round.firstPlaces = message.firstPlaces();
+    round.waiting = message.firstPlaces();
+    passOnStaged(round, round.confirmed.isEmpty() ? 0 : -1);
   }
 
-  void onDurable(int replica, PeerMessage.Durable durable) {
-    for (PartResult part : durable.parts()) {
-      if (part.status() == PeerMessage.Status.OK) {
-        Tally tally = tallyOf(part.key());
-        tally.copies.add(copy(part.shard(), replica));
-        passOnIfStaged(tally);
-      }
-    }
+  void onDurable(int replica, PeerMessage.RoundDurable message) {
+    Round round = roundOf(message.round());
+    round.confirmed.put(replica, round.confirmed.get(replica) | message.places());
+    passOnStaged(round, message.places());
   }
 
   /** Forgets the node's answers, since it may come back without its disk. */
   void onLinkDown(int node) {
-    tallies.values().forEach(tally -> tally.copies.removeIf((long copy) -> (int) copy == node));
+    rounds.values().forEach(round -> round.confirmed.remove(node));
   }
 
   void tick() {
     long overdueMicros = context.now() - PATIENCE_MICROS;
-    while (!tallies.isEmpty() && tallies.get(tallies.firstLongKey()).sinceMicros < overdueMicros) {
-      Tally late = tallies.removeFirst();
-      if (late.request != null) {
-        context.send(late.gateway, new PeerMessage.StageFirst(late.request.call()));
+    while (!rounds.isEmpty() && rounds.get(rounds.firstLongKey()).sinceMicros < overdueMicros) {
+      Round late = rounds.removeFirst();
+      for (long rest = late.waiting; rest != 0; rest &= rest - 1) {
+        long call = late.requestAt(Long.lowestOneBit(rest)).call();
+        context.send(late.gateway, new PeerMessage.StageFirst(call));
       }
     }
   }
 
-  private Tally tallyOf(long key) {
-    return tallies.computeIfAbsent(key, _ -> new Tally(context.now()));
+  private Round roundOf(long id) {
+    return rounds.computeIfAbsent(id, _ -> new Round(context.now()));
   }
 
-  private void passOnIfStaged(Tally tally) {
-    if (!(tally.request instanceof Decide request)) {
-      return;
-    }
-    for (int shard : Decision.shardsOf(request.commit())) {
-      if (!hasMajority(tally, shard)) {
-        return;
+  /** Looks at the requests that have any of these places. */
+  private void passOnStaged(Round round, long places) {
+    for (long rest = round.waiting; rest != 0; rest &= rest - 1) {
+      long first = Long.lowestOneBit(rest);
+      if ((round.placesFrom(first) & places) != 0 && isStaged(round, first)) {
+        round.waiting &= ~first;
+        onStaged.accept(round.gateway, round.requestAt(first));
       }
     }
-    tally.request = null;
-    onStaged.accept(tally.gateway, request);
+    if (round.waiting == 0) {
+      round.requests = List.of();
+    }
   }
 
-  private boolean hasMajority(Tally tally, int shard) {
+  private boolean isStaged(Round round, long firstPlace) {
+    long place = firstPlace;
+    for (int shard : Decision.shardsOf(round.requestAt(firstPlace).commit())) {
+      if (!hasMajority(round, place, shard)) {
+        return false;
+      }
+      place <<= 1;
+    }
+    return true;
+  }
+
+  private boolean hasMajority(Round round, long place, int shard) {
     if (!topology.get().hasShard(shard)) {
       return false;
     }
     Topology.Placement placement = topology.get().shards().get(shard);
     int copies = 0;
-    for (int replica : placement.replicas()) {
-      copies += tally.copies.contains(copy(shard, replica)) ? 1 : 0;
+    for (int i = 0; i < placement.replicas().size(); i++) {
+      int replica = placement.replicas().get(i);
+      copies += (round.confirmed.get(replica) & place) != 0 ? 1 : 0;
     }
     return copies >= placement.majority();
-  }
-
-  private static long copy(int shard, int node) {
-    return (long) shard << Integer.SIZE | Integer.toUnsignedLong(node);
   }
 }

@@ -70,6 +70,9 @@ final class Validator {
 
   /** The refusal that names another client's lock on one of these objects, or null. */
   static @Nullable Refused checkUnlocked(Ledger ledger, long client, long[] ids) {
+    if (ledger.locks().isEmpty()) {
+      return null;
+    }
     for (long id : ids) {
       if (ledger.locks().holderAgainst(client, id) instanceof String holder) {
         return locked(id, holder);

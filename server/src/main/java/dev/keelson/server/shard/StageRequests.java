@@ -124,8 +124,20 @@ final class StageRequests {
     StageResult result = new StageResult(stage.call(), results);
     answer(from, result);
     if (stage.leader() != 0 && result.hasDurablePart()) {
-      sendWhenDurable(stage.leader(), new PeerMessage.Durable(results));
+      sendWhenDurable(
+          stage.leader(),
+          stage.round() == 0 ? new PeerMessage.Durable(results) : confirmation(stage, results));
     }
+  }
+
+  private static PeerMessage confirmation(PeerMessage.Stage stage, List<PartResult> results) {
+    long places = 0;
+    for (int i = 0; i < results.size(); i++) {
+      if (results.get(i).status() == Status.OK && stage.places()[i] != PeerMessage.Stage.NO_PLACE) {
+        places |= 1L << stage.places()[i];
+      }
+    }
+    return new PeerMessage.RoundDurable(stage.round(), places);
   }
 
   private void onPiece(int from, PeerMessage.Piece message, Set<Long> addingNothing) {

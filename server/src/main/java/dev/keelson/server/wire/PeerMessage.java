@@ -444,13 +444,28 @@ public sealed interface PeerMessage {
       @Since(value = FormatVersion.V0_7, droppable = true) long pinnedBytes) {}
 
   /**
-   * Asks for a decision while the writes are still being staged. It is made once a majority of each
-   * written shard have said {@link Durable}. If they do not soon, the answer is {@link StageFirst}.
+   * Asks for decisions while the writes are still being staged. A <em>round</em> is what a gateway
+   * stages at one time, and each part of a commit has one of its 64 <em>places</em>. A decision is
+   * made once a majority of each part's replicas have confirmed its place with {@link
+   * RoundDurable}. If they do not soon, the answer is {@link StageFirst}.
+   *
+   * @param firstPlaces a bit for each request. Its parts have the places from there on, in
+   *     ascending order of shard
    */
+  @Tag(36)
+  @Since(FormatVersion.V0_7)
+  record DecideRound(long round, List<Decide> requests, long firstPlaces) implements ToSequencer {}
+
+  /** The sender has fsynced the parts in these places, a bit for each. It is not answered. */
+  @Tag(37)
+  @Since(FormatVersion.V0_7)
+  record RoundDurable(long round, long places) implements ToSequencer {}
+
+  /** How a gateway of 0.6.0 asks ahead. It is answered {@link StageFirst}. */
   @Tag(34)
   record DecideOnceStaged(Decide request) implements ToSequencer {}
 
-  /** A copy of a {@link StageResult}, for the leader. It is not answered. */
+  /** A copy of a {@link StageResult}, for a leader of 0.6.0. */
   @Tag(35)
   record Durable(List<PartResult> parts) implements ToSequencer {}
 
@@ -461,10 +476,19 @@ public sealed interface PeerMessage {
    * Asks for the writes of several commits to be made durable. Answered by one {@link StageResult}.
    * A part may be sent again.
    *
-   * @param leader the node that is also to be sent {@link Durable}, or 0
+   * @param leader the node that is also to be sent {@link RoundDurable}, or 0
+   * @param places each part's place in the round, or {@link #NO_PLACE}. Empty if the round is 0
    */
   @Tag(20)
-  record Stage(long identity, long call, List<Staged> parts, int leader) implements ToShards {}
+  record Stage(long identity, long call, List<Staged> parts, int leader,
+      @Since(FormatVersion.V0_7) long round, @Since(FormatVersion.V0_7) byte[] places) implements ToShards {
+    /** For a part that no leader waits for. */
+    public static final byte NO_PLACE = -1;
+
+    public Stage(long identity, long call, List<Staged> parts, int leader) {
+      this(identity, call, parts, leader, 0, new byte[0]);
+    }
+  }
 
   /**
    * All writes of a commit that is being staged, for a node that is not among its replicas. Its
@@ -671,7 +695,7 @@ public sealed interface PeerMessage {
 
   /**
    * The log has no room for a {@link Decide}'s writes, or the replicas have not confirmed those of
-   * a {@link DecideOnceStaged}. Nothing has been decided, or will be.
+   * a {@link DecideRound}. Nothing has been decided, or will be.
    */
   @Tag(33)
   record StageFirst(long call) implements Result {}
@@ -680,7 +704,10 @@ public sealed interface PeerMessage {
   @Tag(70)
   record Waiting(long call, long micros) implements Result {}
 
-  /** The sequencer's reply, to be passed on once the log is applied up to the index. */
+  /**
+   * The sequencer's reply, to be passed on once the log is applied up to the index. A commit that
+   * succeeds gets none, since its gateway finds it in the feed, unless the log keeps its writes.
+   */
   @Tag(32)
   record CommitResult(long call, long index, Reply reply) implements Result {
     @Override

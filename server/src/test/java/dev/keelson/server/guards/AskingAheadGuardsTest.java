@@ -1,5 +1,8 @@
 package dev.keelson.server.guards;
 
+import java.util.stream.IntStream;
+import dev.keelson.server.wire.PeerMessage.Stage;
+import dev.keelson.server.wire.Staged;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Cluster.STRANGER;
@@ -9,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage.Decide;
-import dev.keelson.server.wire.PeerMessage.DecideOnceStaged;
-import dev.keelson.server.wire.PeerMessage.Durable;
+import dev.keelson.server.wire.PeerMessage.DecideRound;
+import dev.keelson.server.wire.PeerMessage.RoundDurable;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
@@ -30,7 +33,7 @@ class AskingAheadGuardsTest {
 
   @BeforeEach
   void showThatTheReplicasArePrompt() {
-    while (cluster.sent(DecideOnceStaged.class, 2, 1).isEmpty()) {
+    while (cluster.sent(DecideRound.class, 2, 1).isEmpty()) {
       before = ann.commit(put(cluster.a, "0"), put(cluster.z, "0"));
       assertThat(before).isLessThan(20);
     }
@@ -50,34 +53,34 @@ class AskingAheadGuardsTest {
   void aReplicaTellsTheLeaderOnlyAfterItsFsync() {
     cluster.node(3).logStalled = true;
     ann.commit(put(cluster.a, "1"));
-    assertThat(cluster.sent(Durable.class, 3, 1)).isEmpty();
+    assertThat(cluster.sent(RoundDurable.class, 3, 1)).isEmpty();
 
     cluster.node(3).logStalled = false;
-    cluster.runUntil(() -> !cluster.sent(Durable.class, 3, 1).isEmpty());
+    cluster.runUntil(() -> !cluster.sent(RoundDurable.class, 3, 1).isEmpty());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void everyWrittenShardNeedsTheYesOfMostOfItsReplicas(int shard) {
-    long key = askWithOnlyTheLeadersYes();
-    say(1, key, shard, Status.OK);
-    say(2, key, 1 - shard, Status.OK);
-    say(3, key, shard, Status.NOT_READY);
-    say(STRANGER, key, shard, Status.OK);
+    long round = askWithOnlyTheLeadersYes();
+    say(1, round, shard, Status.OK);
+    say(2, round, 1 - shard, Status.OK);
+    say(3, round, shard, Status.NOT_READY);
+    say(STRANGER, round, shard, Status.OK);
     assertThat(commitsSoon()).isZero();
 
-    say(3, key, shard, Status.OK);
-    say(2, key, shard, Status.OK);
+    say(3, round, shard, Status.OK);
+    say(2, round, shard, Status.OK);
     assertThat(commitsSoon()).isOne();
   }
 
   @Test
   void aLostLinkVoidsThatReplicasYes() {
-    long key = askWithOnlyTheLeadersYes();
-    say(3, key, 0, Status.OK);
+    long round = askWithOnlyTheLeadersYes();
+    say(3, round, 0, Status.OK);
     cluster.node(1).logic().onLinkDown(3);
     cluster.run(1);
-    say(2, key, 1, Status.OK);
+    say(2, round, 1, Status.OK);
 
     assertThat(commitsSoon()).isZero();
   }
@@ -85,11 +88,11 @@ class AskingAheadGuardsTest {
   @Test
   void aRequestThatWasHandedBackIsDecidedOnlyIfTheGatewayAsksAgain() {
     var again = cluster.hold(Decide.class, 2, 1);
-    long key = askWithOnlyTheLeadersYes();
+    long round = askWithOnlyTheLeadersYes();
     cluster.runUntil(() -> !again.held().isEmpty());
     for (int node = 1; node <= 3; node++) {
-      say(node, key, 0, Status.OK);
-      say(node, key, 1, Status.OK);
+      say(node, round, 0, Status.OK);
+      say(node, round, 1, Status.OK);
     }
     assertThat(commitsSoon()).isZero();
 
@@ -99,7 +102,7 @@ class AskingAheadGuardsTest {
 
   @Test
   void aFenceOvertakesARequestThatWaits() {
-    var answers = cluster.hold(Durable.class, ANY, 1);
+    var answers = cluster.hold(RoundDurable.class, ANY, 1);
     Request.Commit commit = ann.transaction(put(cluster.a, "1"));
     var _ = ann.send(commit);
     cluster.runUntil(() -> !answers.held().isEmpty());
@@ -112,8 +115,8 @@ class AskingAheadGuardsTest {
 
   @Test
   void aYesFromBeforeTheReplicaLostItsDiskDecidesNothing() {
-    long key = askWithOnlyTheLeadersYes();
-    DecideOnceStaged request = cluster.sent(DecideOnceStaged.class, 2, 1).getLast();
+    long round = askWithOnlyTheLeadersYes();
+    DecideRound request = cluster.sent(DecideRound.class, 2, 1).getLast();
     cluster.hold(Decide.class, 2, 1);
     cluster.hold(Forward.class, 2, 1);
     cluster.node(3).wipe();
@@ -121,8 +124,8 @@ class AskingAheadGuardsTest {
     cluster.awaitReady();
 
     for (int shard = 0; shard <= 1; shard++) {
-      say(1, key, shard, Status.OK);
-      say(3, key, shard, Status.OK);
+      say(1, round, shard, Status.OK);
+      say(3, round, shard, Status.OK);
     }
     cluster.deliver(STRANGER, 1, request);
 
@@ -132,7 +135,7 @@ class AskingAheadGuardsTest {
 
   @Test
   void aRequestThatWaitsAtALostLeaderIsFencedBeforeItsWritesAreDropped() {
-    var answers = cluster.hold(Durable.class, ANY, 1);
+    var answers = cluster.hold(RoundDurable.class, ANY, 1);
     var resolving = cluster.hold(Forward.class, 2, ANY);
     var reply = ann.send(ann.transaction(put(cluster.a, "1")));
     cluster.runUntil(() -> !answers.held().isEmpty());
@@ -155,19 +158,47 @@ class AskingAheadGuardsTest {
     cluster.node(3).diskFull = true;
 
     assertRefused(ann.ask(ann.transaction(put(cluster.a, "1"))), Reply.Reason.OVERLOADED);
-    assertThat(cluster.sent(DecideOnceStaged.class, 2, 1)).hasSize(1);
+    assertThat(cluster.sent(DecideRound.class, 2, 1)).hasSize(1);
     assertThat(commitsSoon()).isZero();
   }
 
-  private long askWithOnlyTheLeadersYes() {
-    var answers = cluster.hold(Durable.class, ANY, 1);
-    var _ = ann.send(ann.transaction(put(cluster.a, "1"), put(cluster.z, "1")));
-    cluster.runUntil(() -> !answers.held().isEmpty());
-    return cluster.sent(DecideOnceStaged.class, 2, 1).getLast().request().commit().stageKey();
+  @Test
+  void aReplicaConfirmsOnlyThePlacesOfThePartsThatItHasKept() {
+    List<Staged> parts =
+        IntStream.of(0, 99, 0, 0)
+            .mapToObj(shard -> new Staged(-1, shard, Long.MAX_VALUE, List.of(put(cluster.a, "x"))))
+            .toList();
+    byte[] places = {2, 3, Stage.NO_PLACE, 5};
+    cluster.deliver(STRANGER, 3, new Stage(Cluster.IDENTITY, -1, parts, 1, 7, places));
+    cluster.run(10);
+
+    assertThat(cluster.sent(RoundDurable.class, 3, 1))
+        .containsExactly(new RoundDurable(7, 0b100100));
   }
 
-  private void say(int node, long key, int shard, Status status) {
-    cluster.deliver(node, 1, new Durable(List.of(new PartResult(key, shard, status))));
+  @Test
+  void aYesToOneCommitOfARoundDecidesNoOther() {
+    long round = askWithOnlyTheLeadersYes();
+    Decide request = cluster.sent(DecideRound.class, 2, 1).getLast().requests().getFirst();
+    Decide other = Cluster.with(request, "name", "eve");
+    cluster.deliver(STRANGER, 1, new DecideRound(-round, List.of(other, request), 1 | 1L << 62));
+    cluster.deliver(2, 1, new RoundDurable(-round, ~(1L << 63)));
+    cluster.deliver(3, 1, new RoundDurable(-round, -1));
+    assertThat(commitsSoon()).isZero();
+
+    cluster.deliver(1, 1, new RoundDurable(-round, 1L << 63));
+    assertThat(commitsSoon()).isOne();
+  }
+
+  private long askWithOnlyTheLeadersYes() {
+    var answers = cluster.hold(RoundDurable.class, ANY, 1);
+    var _ = ann.send(ann.transaction(put(cluster.a, "1"), put(cluster.z, "1")));
+    cluster.runUntil(() -> !answers.held().isEmpty());
+    return cluster.sent(DecideRound.class, 2, 1).getLast().round();
+  }
+
+  private void say(int node, long round, int shard, Status status) {
+    cluster.deliver(node, 1, new RoundDurable(round, status == Status.OK ? 1L << shard : 0));
   }
 
   private long commitsSoon() {

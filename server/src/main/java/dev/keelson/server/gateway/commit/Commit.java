@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway.commit;
 
+import java.util.Arrays;
+import dev.keelson.protocol.FormatVersion;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Limits;
@@ -51,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 final class Commit {
   /** Also the longest wait for another commit. A younger one has nothing to time out. */
   static final long RESEND_MICROS = 50_000;
+
+  private static final long[] NO_IDS = {};
 
   private enum Phase {
     WAITING,
@@ -233,7 +237,7 @@ final class Commit {
 
   /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
   private boolean mayAskAhead() {
-    boolean may = log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    boolean may = feed.ledger().version().includes(FormatVersion.V0_7) && parts.size() <= StageRound.PLACES && log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
     for (Part part : parts) {
       may &= part.isLikelyDurableSoon();
     }
@@ -251,16 +255,12 @@ final class Commit {
       }
     }
 
-    for (Part part : parts) {
-      if (asksAhead) {
-        part.copyAnswersTo(log.leader());
-      }
-      part.start();
-    }
     beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
     if (asksAhead) {
       askedAhead = true;
-      path.stager().sendWithBatches(log.leader(), new PeerMessage.DecideOnceStaged(beginAsking()));
+      path.stager().startAndAsk(parts, log.leader(), beginAsking());
+    } else {
+      parts.forEach(part -> part.start(null));
     }
     path.route().preview(key, request.writes(), weight);
     if (queuedAsHot) {
@@ -590,12 +590,16 @@ final class Commit {
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
-    LongArrayList ids = new LongArrayList();
-    for (Write write : request.writes()) {
+    List<Write> writes = request.writes();
+    long[] ids = NO_IDS;
+    int count = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
       if (write.kind() == kind || write.kind() == otherKind) {
-        ids.add(write.id());
+        ids = count == 0 ? new long[writes.size() - i] : ids;
+        ids[count++] = write.id();
       }
     }
-    return ids.toLongArray();
+    return count == ids.length ? ids : Arrays.copyOf(ids, count);
   }
 }

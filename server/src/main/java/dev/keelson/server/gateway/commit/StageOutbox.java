@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.protocol.Output;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -35,8 +36,11 @@ final class StageOutbox {
 
   private PeerMessage.@Nullable Stage batch;
 
-  /** The leader that waits to hear of some of that batch, or 0. */
-  private int leader;
+  /** Each of its parts' place in {@link #round}. */
+  private final Output places = new Output();
+
+  /** The round that the leader waits to hear of, if any part has a place. */
+  private @Nullable StageRound round;
 
   private long batchBytes;
 
@@ -69,8 +73,8 @@ final class StageOutbox {
     return bytes > 0 && now > progressMicros + SILENT_MICROS + Staged.transferMicros(bytes);
   }
 
-  void add(long identity, Staged staged, long weight, long now) {
-
+  /** The round is null unless the leader waits for this part, which is then its newest. */
+  void add(long identity, Staged staged, long weight, @Nullable StageRound round, long now) {
     if (unanswered.bytes() == 0) {
       progressMicros = now;
     }
@@ -78,6 +82,8 @@ final class StageOutbox {
       batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), 0);
     }
     batch.parts().add(staged);
+    places.writeByte(round == null ? PeerMessage.Stage.NO_PLACE : round.lastPlace());
+    this.round = round == null ? this.round : round;
     batchBytes += weight;
     unanswered.add(batch.call(), batchBytes, now);
     if (batchBytes >= BATCH_BYTES) {
@@ -89,17 +95,16 @@ final class StageOutbox {
     following.add(message);
   }
 
-  /** Has the node answer the next batch to the leader too. */
-  void copyAnswerTo(int leader) {
-    this.leader = leader;
+  void addFirst(PeerMessage message) {
+    following.addFirst(message);
   }
 
   void flush() {
     if (batch != null) {
       context.count(Counter.STAGE_BATCHES);
-      context.send(
-          node, new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), leader));
-      leader = 0;
+      context.send(node, round == null ? batch : new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), round.leader, round.id, places.toArray()));
+      round = null;
+      places.clear();
       batch = null;
       batchBytes = 0;
     }

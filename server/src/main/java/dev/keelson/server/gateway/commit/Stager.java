@@ -37,6 +37,9 @@ final class Stager {
 
   private final Int2ObjectOpenHashMap<StageOutbox> outboxes = new Int2ObjectOpenHashMap<>();
 
+  /** The commits among the unsent ones that ask the leader ahead. */
+  private @Nullable StageRound gathering;
+
   private boolean hasUnsent;
 
   /** Whether this node's own replicas have answered in this step. */
@@ -153,31 +156,28 @@ final class Stager {
       return busy > 0 && withRoom < placement.majority();
     }
 
-    /** Call it before {@link #start}. */
-    void copyAnswersTo(int leader) {
-      for (int node : replicas) {
-        outbox(node).copyAnswerTo(leader);
-      }
-    }
-
-    void start() {
-      sendToThoseLacking();
+    void start(@Nullable StageRound round) {
+      sendToThoseLacking(round);
       if (placement.joining() != 0) {
-        send(placement.joining());
+        send(placement.joining(), null);
       }
     }
 
     /** Sends to each replica that was passed over, declined, or may have lost the message. */
     void sendToThoseLacking() {
+      sendToThoseLacking(null);
+    }
+
+    private void sendToThoseLacking(@Nullable StageRound round) {
       for (int place = 0; place < sent.length; place++) {
         if (!sent[place]) {
-          offer(place);
+          offer(place, round);
         }
       }
     }
 
     void onResult(int from, Status status) {
-      int place = placement.replicas().indexOf(from);
+      int place = placeOf(from);
       // The pieces that follow a refused one are not ready, which must not hide the reason.
       if (place >= 0
           && statuses[place] != Status.OK
@@ -189,7 +189,7 @@ final class Stager {
 
     /** Forgets the node's acknowledgement, since it may come back without its disk. */
     void onLinkDown(int node) {
-      int place = placement.replicas().indexOf(node);
+      int place = placeOf(node);
       if (place >= 0) {
         statuses[place] = null;
         sent[place] = false;
@@ -203,30 +203,38 @@ final class Stager {
     }
 
     /** A replica's feed queues behind these writes, and its own workstations wait for that. */
-    private void offer(int place) {
+    private void offer(int place, @Nullable StageRound round) {
       long now = context.now();
       if (outbox(replicas[place]).isBehind(now)
           && couldBeDurableOn(node -> !outbox(node).isBehind(now) && !outbox(node).isSilent(now))) {
         context.count(Counter.STAGES_PASSED_OVER);
         return;
       }
-      sent[place] = send(replicas[place]);
+      sent[place] = send(replicas[place], round);
 
       if (sent[place]) {
         statuses[place] = null;
       }
     }
 
-    private boolean send(int node) {
+    private boolean send(int node, @Nullable StageRound round) {
       StageOutbox outbox = outbox(node);
       boolean hasRoom = outbox.isWithinWindow();
       if (hasRoom) {
-        outbox.add(identity, staged, weight, context.now());
+        outbox.add(identity, staged, weight, round, context.now());
         hasUnsent = true;
       } else {
         context.count(Counter.STAGES_PASSED_OVER);
       }
       return hasRoom;
+    }
+
+    private int placeOf(int node) {
+      int place = replicas.length - 1;
+      while (place >= 0 && replicas[place] != node) {
+        place--;
+      }
+      return place;
     }
 
     private int count(Status wanted) {
@@ -250,6 +258,21 @@ final class Stager {
           new Part(ledger.identity(), staged, ledger.topology().shards().get(staged.shard())));
     }
     return parts;
+  }
+
+  /** Stages a commit's parts, and asks the leader to decide once the replicas confirm them. */
+  void startAndAsk(List<Part> parts, int leader, PeerMessage.Decide request) {
+    if (gathering != null && (gathering.leader != leader || !gathering.hasRoomFor(parts.size()))) {
+      flush();
+    }
+    StageRound round = gathering != null ? gathering : new StageRound(context.uniqueId(), leader);
+    gathering = round;
+    hasUnsent = true;
+    round.add(request);
+    for (Part part : parts) {
+      round.takePlace();
+      part.start(round);
+    }
   }
 
   /** Sends a message when the next batches leave. */
@@ -288,6 +311,10 @@ final class Stager {
 
   void flush() {
     hasUnsent = false;
+    if (gathering != null) {
+      outbox(gathering.leader).addFirst(gathering.message());
+      gathering = null;
+    }
     outboxes.values().forEach(StageOutbox::flush);
   }
 
@@ -296,6 +323,7 @@ final class Stager {
   }
 
   private StageOutbox outbox(int node) {
-    return outboxes.computeIfAbsent(node, _ -> new StageOutbox(context, node));
+    StageOutbox known = outboxes.get(node);
+    return known != null ? known : outboxes.computeIfAbsent(node, _ -> new StageOutbox(context, node));
   }
 }
