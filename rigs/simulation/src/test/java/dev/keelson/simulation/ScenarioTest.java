@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ways in which other systems have failed. All times are simulated. */
 class ScenarioTest {
   @ParameterizedTest
-  @ValueSource(classes = {PeerMessage.Decide.class, PeerMessage.CommitResult.class})
+  @ValueSource(classes = {PeerMessage.Decide.class, PeerMessage.Appended.class})
   void changesFlowOnWhenACommitDiesJustBeforeOrAfterItIsOrdered(Class<? extends PeerMessage> lost) {
     Scene scene = new Scene();
     Machine doomed = scene.followers().getFirst();

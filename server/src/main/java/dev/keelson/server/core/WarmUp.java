@@ -48,11 +48,10 @@ public final class WarmUp {
   private long nowMicros;
   private long client;
   private long lastCall;
-  private int committed;
 
   private WarmUp() {}
 
-  /** Returns how many commits were acknowledged. */
+  /** Returns how many commits were made. */
   public static int run() {
     WarmUp warmUp = new WarmUp();
     List<Topology.Node> nodes =
@@ -64,7 +63,7 @@ public final class WarmUp {
     for (int tick = 0; tick < TICKS; tick++) {
       warmUp.tick();
     }
-    return warmUp.committed;
+    return (int) warmUp.members.getFirst().feed.ledger().commitNumber();
   }
 
   private void tick() {
@@ -166,7 +165,6 @@ public final class WarmUp {
         case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
         case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
         case PeerMessage.CommitResult(_, _, Reply.Registered(long issued)) -> client = issued;
-        case PeerMessage.CommitResult(_, _, Reply.Committed _) -> committed++;
         default -> {}
       }
     }

@@ -209,7 +209,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     if (!writes.isEmpty() && (decision.isKept() || changesSharedPage(decision))) {
       keepValues(decision, writes);
     }
-    sessions.onDecision(decision, writes, Writers.sessionOf(commits.writerOf(decision.commit())));
+    sessions.onDecision(decision, writes, Writers.sessionOf(commits.onDecision(decision)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
@@ -91,9 +92,16 @@ final class LoggedWrites {
           Math.max(paidMicros, context.now())
               + Staged.weightOf(request.unstaged()) * 1_000_000 / bytesPerSecond;
       answer(from, request.call(), committed);
+    } else if (findsItsCommitsInTheFeed(from)) {
+      speculative.answerByFeed();
     } else {
       speculative.answer(from, request.call(), committed);
     }
+  }
+
+  private boolean findsItsCommitsInTheFeed(int node) {
+    return speculative.ledger().version().includes(FormatVersion.V0_7)
+        && speculative.ledger().topology().node(node).isPresent();
   }
 
   /** Gives a commit its number, and tells whether the log keeps its writes. */

@@ -55,6 +55,9 @@ final class SpeculativeState {
   /** The answers that leave once the batch being filled is committed. */
   private List<LogRequest.Answer> answers = new ArrayList<>();
 
+  /** How many more wait for that batch, and will find their answers in it. */
+  private int answeredByFeed;
+
   /** The core's applied index, as last heard. */
   private long appliedIndex;
 
@@ -292,6 +295,16 @@ final class SpeculativeState {
   /** Has the answer sent once all that has been logged is committed. */
   void answer(LogRequest.Answer answer) {
     answers.add(answer);
+    proposeIfFull();
+  }
+
+  /** Ends the logging of a commit whose gateway takes the entry itself for the answer. */
+  void answerByFeed() {
+    answeredByFeed++;
+    proposeIfFull();
+  }
+
+  private void proposeIfFull() {
     if (batchIds > SequencerLimits.BATCH_IDS || batchBytes > SequencerLimits.BATCH_BYTES) {
       propose();
     }
@@ -400,12 +413,13 @@ final class SpeculativeState {
             : null;
     int bytes = entry == null ? 0 : entry.length;
     if (open) {
-      pace.onProposed(answers.size(), log.syncMicros(), context.now());
+      pace.onProposed(answers.size() + answeredByFeed, log.syncMicros(), context.now());
     }
     log.propose(batch, entry, ledger.topology(), answers);
     proposed.add(new Proposed(batch++, bytes, ledger.commitNumber(), new ArrayList<>()));
     backlogBytes += bytes;
     answers = new ArrayList<>();
+    answeredByFeed = 0;
     commands.clear();
     batchIds = 0;
     batchBytes = 0;

@@ -132,7 +132,12 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
   }
 
   public Optional<Node> node(int id) {
-    return nodes.stream().filter(node -> node.id == id).findFirst();
+    for (Node node : nodes) {
+      if (node.id == id) {
+        return Optional.of(node);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Whether a majority of the replicas of each of these shards pass the test. */

@@ -197,8 +197,7 @@ class CommitGuardsTest {
   void acknowledgementWaitsUntilTheGatewayHasAppliedTheCommit() {
     var feed = cluster.hold(Append.class, 1, 2);
     var commit = ann.send(ann.transaction(put(a, "1")));
-    assertThat(cluster.sent(CommitResult.class, 1, 2).getLast().reply())
-        .isInstanceOf(Reply.Committed.class);
+    assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created + 1);
     assertThat(commit).isNotDone();
 
     feed.release();
@@ -215,10 +214,12 @@ class CommitGuardsTest {
   }
 
   @Test
-  void commitWhoseResultIsLostIsResolvedAndNotAskedAgain() {
-    var commitResult = cluster.hold(CommitResult.class, 1, 2);
+  void commitWhoseDecisionComesLateIsResolvedAndNotAskedAgain() {
+    var feed = cluster.hold(Append.class, 1, 2);
     var commit = ann.send(ann.transaction(put(a, "1")));
-    commitResult.discard();
+    cluster.node(2).logic().onLinkDown(1);
+    cluster.runUntil(() -> cluster.status(2).counters().stream().anyMatch(counter -> counter.name().equals("commits_resolved") && counter.value() == 1));
+    feed.release();
 
     assertThat(ann.await(commit)).isEqualTo(new Reply.Committed(cluster.created + 1));
     assertThat(cluster.sent(Decide.class, 2, 1)).hasSize(1);

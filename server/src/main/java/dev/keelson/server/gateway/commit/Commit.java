@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.server.ledger.Decision;
 import java.util.Arrays;
 import dev.keelson.protocol.FormatVersion;
 import static dev.keelson.server.support.AgentContext.check;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * STAGING --at once, if the replicas are prompt. They answer the leader too--> ASKED
  * ASKED --the leader has not heard a majority in time--> STAGING
  * STAGING --a majority of every shard--> STAGED
- * STAGED --a leader is known--> ASKED --its commit result--> answered
+ * STAGED --a leader is known--> ASKED --the feed has it, or a result comes--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
@@ -444,6 +445,14 @@ final class Commit {
       askedNode = 0;
       deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
       stage();
+    }
+  }
+
+  /** The feed has this commit. If the log keeps its writes, the leader says when they are safe (I1). */
+  void onDecision(Decision decision) {
+    if (!decision.isKept()) {
+      check(phase == Phase.ASKED, "only what was asked for is decided (I7)");
+      onCommitResult(new CommitResult(key, 0, new Reply.Committed(decision.number())));
     }
   }
 

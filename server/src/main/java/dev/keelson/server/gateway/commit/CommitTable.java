@@ -61,8 +61,8 @@ final class CommitTable {
     return inFlight.get(key);
   }
 
-  @Nullable Commit getEvenIfDecided(long key) {
-    return inFlight.get(key) instanceof Commit commit ? commit : decided.get(key);
+  @Nullable Commit decided(long key) {
+    return decided.get(key);
   }
 
   void add(Commit commit) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.server.ledger.Decision;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
@@ -77,9 +78,14 @@ public final class Commits {
     return path.conflicts().take();
   }
 
-  /** The session that made the commit, if it is one of this gateway's. */
-  public @Nullable Writer writerOf(Command.Commit commit) {
-    return table.getEvenIfDecided(commit.stageKey()) instanceof Commit own ? own.writer : null;
+  /** Takes a commit of the feed. Returns the session that made it, if that is this gateway's. */
+  public @Nullable Writer onDecision(Decision decision) {
+    long key = decision.commit().stageKey();
+    if (table.get(key) instanceof Commit own) {
+      own.onDecision(decision);
+      return own.writer;
+    }
+    return table.decided(key) instanceof Commit own ? own.writer : null;
   }
 
   public void commit(Writer writer, long call, Request.Commit request) {
