@@ -190,8 +190,7 @@ final class Nemesis implements Tap {
       spring(cluster.machine(world.chance(0.5) ? from : to), 0);
     }
     if (ambush == Fault.CRASH_ON_DECIDE
-        && (message instanceof PeerMessage.Decide
-            || message instanceof PeerMessage.DecideRound)) {
+        && (message instanceof PeerMessage.Decide || message instanceof PeerMessage.DecideRound)) {
       Machine leader = cluster.machine(to);
       lose(muteIn, leader, PeerMessage.Append.class);
       spring(leader, world.spread(1, 10 * network.conditions().latencyMicros()));

@@ -248,7 +248,9 @@ final class Scene {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             PeerMessage meant =
-                message instanceof PeerMessage.DecideRound ahead ? ahead.requests().getFirst() : message;
+                message instanceof PeerMessage.DecideRound ahead
+                    ? ahead.requests().getFirst()
+                    : message;
             if (sprung || !kind.isInstance(meant)) {
               return true;
             }

@@ -8,7 +8,6 @@ import dev.keelson.server.support.Transit;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.server.wire.Staged;
 import java.util.List;
 import java.util.Set;
 

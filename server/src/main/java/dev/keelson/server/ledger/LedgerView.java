@@ -1,12 +1,12 @@
 package dev.keelson.server.ledger;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger at one agent's place in the feed. The core has one, and so has each gateway, which the
@@ -70,8 +70,8 @@ public class LedgerView {
     for (Command command : batch.commands()) {
       if (command instanceof Command.Commit commit) {
         if (changes != null) {
-changes.expect(commit.written());
-}
+          changes.expect(commit.written());
+        }
         ledger.expect(commit);
       }
     }
@@ -82,9 +82,9 @@ changes.expect(commit.written());
       ledger.apply(command);
       if (command instanceof Command.Commit commit) {
         Decision decision = Decision.at(batch, place, ledger.commitNumber());
-if (changes != null) {
-changes.add(commit, decision.number());
-}
+        if (changes != null) {
+          changes.add(commit, decision.number());
+        }
         for (int i = 0; i < listeners.size(); i++) {
           listeners.get(i).onDecision(decision);
         }
@@ -105,9 +105,9 @@ changes.add(commit, decision.number());
   public final void skipTo(Ledger later) {
     long lastNumber = ledger.commitNumber();
     ledger = later;
-if (changes != null) {
-changes.skipTo(ledger.commitNumber());
-}
+    if (changes != null) {
+      changes.skipTo(ledger.commitNumber());
+    }
     listeners.forEach(listener -> listener.onGap(lastNumber));
     listeners.forEach(Listener::onRearranged);
   }

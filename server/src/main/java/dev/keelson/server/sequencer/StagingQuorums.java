@@ -1,18 +1,15 @@
 package dev.keelson.server.sequencer;
 
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import java.util.List;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
-import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the requests for decisions that were sent along with their writes, until a majority of each

@@ -1,18 +1,16 @@
 package dev.keelson.server.shard;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.History;
-import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -112,8 +110,7 @@ final class PageRepairs {
     for (Version version : result.versions()) {
       // A version that has been replaced meanwhile is hidden anyway, and must not come back on top.
       long id = version.id();
-      if (damaged.contains(Ids.page(id))
-          && !replaced.contains(id)) {
+      if (damaged.contains(Ids.page(id)) && !replaced.contains(id)) {
         history.add(id, version.number(), version.kind() == Version.Kind.DELETED, version.bytes());
       }
     }

@@ -480,8 +480,14 @@ public sealed interface PeerMessage {
    * @param places each part's place in the round, or {@link #NO_PLACE}. Empty if the round is 0
    */
   @Tag(20)
-  record Stage(long identity, long call, List<Staged> parts, int leader,
-      @Since(FormatVersion.V0_7) long round, @Since(FormatVersion.V0_7) byte[] places) implements ToShards {
+  record Stage(
+      long identity,
+      long call,
+      List<Staged> parts,
+      int leader,
+      @Since(FormatVersion.V0_7) long round,
+      @Since(FormatVersion.V0_7) byte[] places)
+      implements ToShards {
     /** For a part that no leader waits for. */
     public static final byte NO_PLACE = -1;
 

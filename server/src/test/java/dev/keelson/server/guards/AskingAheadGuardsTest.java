@@ -1,8 +1,5 @@
 package dev.keelson.server.guards;
 
-import java.util.stream.IntStream;
-import dev.keelson.server.wire.PeerMessage.Stage;
-import dev.keelson.server.wire.Staged;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Cluster.STRANGER;
@@ -13,13 +10,15 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.DecideRound;
-import dev.keelson.server.wire.PeerMessage.RoundDurable;
 import dev.keelson.server.wire.PeerMessage.Forward;
-import dev.keelson.server.wire.PeerMessage.PartResult;
+import dev.keelson.server.wire.PeerMessage.RoundDurable;
+import dev.keelson.server.wire.PeerMessage.Stage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Unstage;
+import dev.keelson.server.wire.Staged;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

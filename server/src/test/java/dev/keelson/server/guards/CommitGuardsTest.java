@@ -218,7 +218,11 @@ class CommitGuardsTest {
     var feed = cluster.hold(Append.class, 1, 2);
     var commit = ann.send(ann.transaction(put(a, "1")));
     cluster.node(2).logic().onLinkDown(1);
-    cluster.runUntil(() -> cluster.status(2).counters().stream().anyMatch(counter -> counter.name().equals("commits_resolved") && counter.value() == 1));
+    cluster.runUntil(
+        () ->
+            cluster.status(2).counters().stream()
+                .anyMatch(
+                    counter -> counter.name().equals("commits_resolved") && counter.value() == 1));
     feed.release();
 
     assertThat(ann.await(commit)).isEqualTo(new Reply.Committed(cluster.created + 1));

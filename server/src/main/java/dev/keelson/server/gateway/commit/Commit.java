@@ -1,10 +1,8 @@
 package dev.keelson.server.gateway.commit;
 
-import dev.keelson.server.ledger.Decision;
-import java.util.Arrays;
-import dev.keelson.protocol.FormatVersion;
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -16,6 +14,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.commit.BulkStager.Outage;
 import dev.keelson.server.gateway.commit.Stager.Part;
+import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
@@ -27,7 +26,7 @@ import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -238,7 +237,11 @@ final class Commit {
 
   /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
   private boolean mayAskAhead() {
-    boolean may = feed.ledger().version().includes(FormatVersion.V0_7) && parts.size() <= StageRound.PLACES && log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    boolean may =
+        feed.ledger().version().includes(FormatVersion.V0_7)
+            && parts.size() <= StageRound.PLACES
+            && log.leader() != 0
+            && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
     for (Part part : parts) {
       may &= part.isLikelyDurableSoon();
     }
@@ -448,7 +451,9 @@ final class Commit {
     }
   }
 
-  /** The feed has this commit. If the log keeps its writes, the leader says when they are safe (I1). */
+  /**
+   * The feed has this commit. If the log keeps its writes, the leader says when they are safe (I1).
+   */
   void onDecision(Decision decision) {
     if (!decision.isKept()) {
       check(phase == Phase.ASKED, "only what was asked for is decided (I7)");

@@ -1,12 +1,11 @@
 package dev.keelson.server.gateway.commit;
 
-import dev.keelson.server.ledger.Decision;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
+import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
-import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;

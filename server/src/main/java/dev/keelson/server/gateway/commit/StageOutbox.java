@@ -102,7 +102,17 @@ final class StageOutbox {
   void flush() {
     if (batch != null) {
       context.count(Counter.STAGE_BATCHES);
-      context.send(node, round == null ? batch : new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), round.leader, round.id, places.toArray()));
+      context.send(
+          node,
+          round == null
+              ? batch
+              : new PeerMessage.Stage(
+                  batch.identity(),
+                  batch.call(),
+                  batch.parts(),
+                  round.leader,
+                  round.id,
+                  places.toArray()));
       round = null;
       places.clear();
       batch = null;

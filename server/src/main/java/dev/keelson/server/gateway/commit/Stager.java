@@ -324,6 +324,8 @@ final class Stager {
 
   private StageOutbox outbox(int node) {
     StageOutbox known = outboxes.get(node);
-    return known != null ? known : outboxes.computeIfAbsent(node, _ -> new StageOutbox(context, node));
+    return known != null
+        ? known
+        : outboxes.computeIfAbsent(node, _ -> new StageOutbox(context, node));
   }
 }

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The table is cut into segments by hash. Each grows and is swept by itself, so that neither
  * holds up the gateway.
  *
- * <p>In a large cluster most commits change nothing that a gateway's sessions hold. A filter says so
- * without a look at the table. It may err only towards "held" (I5). Forgotten pages leave it when it
- * is rebuilt, which is due once it has grown by half.
+ * <p>In a large cluster most commits change nothing that a gateway's sessions hold. A filter says
+ * so without a look at the table. It may err only towards "held" (I5). Forgotten pages leave it
+ * when it is rebuilt, which is due once it has grown by half.
  */
 public final class Interest {
   private static final int SWEEP_WEIGHT = 20_000;
@@ -220,9 +220,9 @@ public final class Interest {
     seats.clear();
     long page = Ids.page(id);
     if (held.mayHave(page)) {
-    wholes(extent(page)).collect(extent(page), bit(page), seats);
-    collectPartHolders(page, Ids.bit(id), seats);
-}
+      wholes(extent(page)).collect(extent(page), bit(page), seats);
+      collectPartHolders(page, Ids.bit(id), seats);
+    }
   }
 
   /** The sessions that track any of these objects. It looks at each of their entries once. */

@@ -1,10 +1,10 @@
 package dev.keelson.server.gateway.session;
 
-import java.util.function.LongConsumer;
 import dev.keelson.protocol.Ids;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 
 /**
  * The holders of scattered objects, at ten bytes for each object and seat. Most pages that are held
