@@ -29,7 +29,7 @@ public final class ChangeLog {
   private static final int MAX_COUNTED = 4 * Ids.SLOTS;
 
   // A change in the ring: the id, or its complement for a deletion; the commit number; and how far
-  // back the bucket's previous change is, or 0.
+  // back the bucket's previous change is, in commits (the high half) and in changes, or 0.
   private static final int ID = 0;
   private static final int NUMBER = 1;
   private static final int STEP = 2;
@@ -112,10 +112,10 @@ public final class ChangeLog {
         found |= Ids.bit(id);
         out.add(Version.mark(id, ring[at + NUMBER], ring[at + ID] < 0));
       }
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return found;
   }
@@ -136,10 +136,10 @@ public final class ChangeLog {
       }
       oldest = looked == MAX_COUNTED ? ring[at + NUMBER] - 1 : oldest;
       count += ring[at + ID] == id ? 1 : 0;
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return count;
   }
@@ -166,10 +166,10 @@ public final class ChangeLog {
         commits += ring[at + NUMBER] == lastNumber ? 0 : 1;
         lastNumber = ring[at + NUMBER];
       }
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return new Activity(commits, changes);
   }
@@ -214,10 +214,10 @@ public final class ChangeLog {
       long id = ring[at + ID] < 0 ? ~ring[at + ID] : ring[at + ID];
       if (Ids.page(id) == page && (mask & Ids.bit(id)) != 0) {
         return Math.max(last, ring[at + NUMBER]);
-      } else if (ring[at + NUMBER] <= last || ring[at + STEP] == 0) {
+      } else if (!hasPreviousAfter(at, last)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return last;
   }
@@ -226,12 +226,18 @@ public final class ChangeLog {
     int at = placeOf(nextPosition);
     int bucket = bucketOf(page);
     long step = nextPosition - buckets[bucket + 1];
+    long commits = Math.min(number - buckets[bucket], Integer.MAX_VALUE);
     completeAfter = Math.max(completeAfter, ring[at + NUMBER]);
     ring[at + ID] = markedId;
     ring[at + NUMBER] = number;
-    ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : step;
+    ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : commits << Integer.SIZE | step;
     buckets[bucket] = number;
     buckets[bucket + 1] = nextPosition++;
+  }
+
+  /** It spares a walk the cache miss of looking at a change that is too old. */
+  private boolean hasPreviousAfter(int at, long number) {
+    return ring[at + STEP] != 0 && ring[at + NUMBER] - (ring[at + STEP] >>> Integer.SIZE) > number;
   }
 
   /** Which of 64 pages may have changed. It has no branches, so its cache misses overlap. */
