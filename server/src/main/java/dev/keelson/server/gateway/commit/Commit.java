@@ -242,6 +242,7 @@ final class Commit {
             && parts.size() <= StageRound.PLACES
             && log.leader() != 0
             && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    may &= path.feed().ledger().topology().nodes().size() <= GatewayLimits.MAX_NODES_TO_ASK_AHEAD;
     for (Part part : parts) {
       may &= part.isLikelyDurableSoon();
     }
