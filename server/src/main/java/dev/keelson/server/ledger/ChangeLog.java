@@ -230,7 +230,8 @@ public final class ChangeLog {
     completeAfter = Math.max(completeAfter, ring[at + NUMBER]);
     ring[at + ID] = markedId;
     ring[at + NUMBER] = number;
-    ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : commits << Integer.SIZE | step;
+    ring[at + STEP] =
+        buckets[bucket + 1] == 0 || step >= capacity ? 0 : commits << Integer.SIZE | step;
     buckets[bucket] = number;
     buckets[bucket + 1] = nextPosition++;
   }
