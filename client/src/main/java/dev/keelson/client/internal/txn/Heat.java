@@ -22,8 +22,14 @@ final class Heat implements Session.Participant {
   /** Past this many expected changes, a read index first is cheaper than reading twice. */
   private static final double READ_CHANGES = 0.2;
 
-  /** The same for a reservation. An update that loses has staged its writes in vain. */
-  private static final double UPDATE_CHANGES = 0.05;
+  /** The same for a reservation, which costs a quick update about half of what a loss does. */
+  private static final double QUICK_UPDATE_CHANGES = Double.parseDouble(System.getProperty("qc", "0.25"));
+
+  /** A long body that loses has computed in vain. */
+  private static final double LONG_UPDATE_CHANGES = 0.05;
+
+  /** This often is hot however quick the updates are, since a race would not survive a stall. */
+  private static final double ALWAYS_HOT_PER_SECOND = 15;
 
   /** Far away, asking first costs as much as losing, and a reservation several times that. */
   private static final double DISTANT_CHANGES = 1;
@@ -80,9 +86,13 @@ final class Heat implements Session.Participant {
   }
 
   /** Those that may well change during an update that takes this long. */
-  ObjectSet forUpdate(long nanos, boolean distant) {
+  ObjectSet forUpdate(long nanos, boolean distant, boolean hasLongBody) {
+    double changes = hasLongBody ? LONG_UPDATE_CHANGES : QUICK_UPDATE_CHANGES;
     return fasterThan(
-        (distant ? DISTANT_CHANGES : UPDATE_CHANGES) * 1e9 / nanos, platform.nanoTime());
+        distant
+            ? DISTANT_CHANGES * 1e9 / nanos
+            : Math.min(changes * 1e9 / nanos, ALWAYS_HOT_PER_SECOND),
+        platform.nanoTime());
   }
 
   /** Notes that a read begins, and returns those that may well have changed since the last. */

@@ -37,7 +37,7 @@ final class HotObjectUsage {
   private final Durations commits = new Durations();
   private final Durations hotCommits = new Durations();
 
-  private long lastBodyNanos;
+  private volatile long lastBodyNanos;
 
   /** The share of recent bodies that waited for objects other than hot ones. */
   private double fetchingShare;
@@ -75,7 +75,7 @@ final class HotObjectUsage {
     fetchingShare += WEIGHT * ((tx.hasFetched() ? 1 : 0) - fetchingShare);
   }
 
-  synchronized boolean hasLongBodies() {
+  boolean hasLongBodies() {
     return lastBodyNanos > Bodies.LONG_NANOS;
   }
 

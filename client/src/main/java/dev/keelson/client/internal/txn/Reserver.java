@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
  *       runs again on the {@link DeferredValues} of the writers before it.
+ *   <li>A quick update races for all else. A race goes to its quickest runner, while a turn lasts
+ *       as long as its holder takes, and chains the queues of all that it covers together.
  *   <li>If losses show that this is not enough, the next attempt reserves what the earlier ones
- *       needed before it begins.
+ *       needed before it begins. So no update races for ever.
  * </ul>
  */
 final class Reserver {
@@ -46,6 +48,11 @@ final class Reserver {
   private static final int CHANCE_LOSSES = 4;
 
   private static final int DISTANT_CHANCE_LOSSES = 2;
+
+  /** A quick update's race ends after this many losses, or this long. */
+  private static final int RACE_LOSSES = Integer.getInteger("races", 16);
+
+  private static final long RACE_NANOS = 500_000_000;
 
   /** A reservation's time runs from its grant, about this long before the body can begin. */
   private static final long GRANT_MILLIS = 25;
@@ -74,6 +81,7 @@ final class Reserver {
   private final HotObjectUsage hotUsage;
   private final Cache cache;
   private final Permit permit;
+  private final long beganNanos;
 
   /** What conflicted or is hot. */
   private final PageMasks contested = new PageMasks();
@@ -120,6 +128,7 @@ final class Reserver {
     this.hotUsage = shared.hotUsage;
     this.cache = cache;
     this.permit = permit;
+    this.beganNanos = now();
   }
 
   /** The reservation of the current attempt, if it has one. */
@@ -165,7 +174,8 @@ final class Reserver {
 
   /** Whether a body that meets a hot object goes on with the cached copy. */
   boolean reservesAfterBody() {
-    return (isDistant() || hotUsage.bodiesOftenFetch()) && !isLong() && !hotUsage.hasLongBodies();
+    boolean mayFetch = losses == 0 && hotUsage.bodiesOftenFetch();
+    return (isDistant() || mayFetch) && !isLong() && !hotUsage.hasLongBodies();
   }
 
   /**
@@ -222,13 +232,16 @@ final class Reserver {
     if (tx.deferred.readBeyondValues()) {
       hotUsage.onStrayed();
     }
-    boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
+    long lostBefore = tx.conflicts.stream().filter(newer -> contested.contains(newer.id())).count();
     learnFrom(tx);
     losses++;
+    // On a busy page two winners often share an object by chance, but seldom all.
+    boolean lostAgain = lostBefore > 0 && (!races() || (lostBefore == tx.conflicts.size() && !Boolean.getBoolean("nosubset")));
     // Each further loss would cost it a whole round.
     boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
     boolean reservesAll =
-        losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES) || wastedRound;
+        (!races() && losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES))
+            || wastedRound;
     if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
       read.addAll(tx.readSet.worthReserving(tx.writes.created()));
     }
@@ -338,6 +351,10 @@ final class Reserver {
         && tx.reads.pageCount() <= MODEST_PAGES
         && !tx.deferred.wantedNumbers()
         && hotUsage.suitsDeferral();
+  }
+
+  private boolean races() {
+    return losses < RACE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
   }
 
   private boolean isHurried() {
