@@ -18,6 +18,9 @@ final class HotObjectUsage {
   /** After a body has strayed from deferred values, so many updates do without them. */
   private static final int UPDATES_AFTER_STRAYING = 32;
 
+  /** A change is expected to be like the last ones once so many in a row were alike. */
+  private static final int LIKE_CHANGES = 3;
+
   private static final double OFTEN = 0.25;
   private static final double WEIGHT = 1.0 / 8;
 
@@ -29,6 +32,11 @@ final class HotObjectUsage {
     final Durations bodies = new Durations();
     ObjectSet reads = ObjectSet.EMPTY;
     boolean writes;
+
+    /** What the last update to commit had reserved, if it was a quick change. */
+    Reservation.@Nullable Terms change;
+
+    int likeChanges;
   }
 
   private final LinkedHashMap<Long, Usage> usages = new LinkedHashMap<>();
@@ -64,6 +72,16 @@ final class HotObjectUsage {
     return usage.writes
         ? null
         : new Prediction(usage.reads, usage.bodies.medianOr(0) + commitNanos(false));
+  }
+
+  /** What a body that is about to read this object will need to change it, if that is known. */
+  synchronized Reservation.@Nullable Terms predictChange(long id) {
+    return usages.get(id) instanceof Usage usage
+            && usage.writes
+            && usage.likeChanges >= LIKE_CHANGES
+            && suitsDeferral()
+        ? usage.change
+        : null;
   }
 
   synchronized boolean bodiesOftenFetch() {
@@ -106,7 +124,15 @@ final class HotObjectUsage {
     usage.writes = tx.writesHotObject();
   }
 
-  synchronized void onCommitted(boolean writesHotObject, long nanos) {
+  /** Learns from a commit that took this long, and from what its update last needed reserved. */
+  synchronized void onCommitted(Tx tx, Reservation.@Nullable Terms needs, long nanos) {
+    boolean writesHotObject = tx.writesHotObject();
+    if (usages.get(tx.firstHotRead()) instanceof Usage usage) {
+      Reservation.Terms change = needs != null && needs.areQuickChange() ? needs : null;
+      boolean isAlike = change != null && usage.change != null && usage.change.include(change);
+      usage.likeChanges = isAlike ? Math.min(usage.likeChanges + 1, LIKE_CHANGES) : 1;
+      usage.change = change;
+    }
     (writesHotObject ? hotCommits : commits).add(nanos);
     updatesUntilDeferring -= writesHotObject && updatesUntilDeferring > 0 ? 1 : 0;
   }

@@ -29,6 +29,17 @@ final class Reservation {
       return shared.contains(object) || exclusive.contains(object);
     }
 
+    /** Whether these grant at least the objects that the others ask for. */
+    boolean include(Terms other) {
+      return other.exclusive.without(exclusive).pageCount() == 0
+          && other.shared.without(exclusive).without(shared).pageCount() == 0;
+    }
+
+    /** Whether they are those of a quick change of a hot object. */
+    boolean areQuickChange() {
+      return defers && slowMillis == 0;
+    }
+
     Request request(long id, List<Request.Held> wanted) {
       return new Request.Reserve(
           id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm, slowMillis);
@@ -108,6 +119,10 @@ final class Reservation {
 
   boolean coversAnyOf(ObjectSet objects) {
     return objects.intersects(terms.shared) || objects.intersects(terms.exclusive);
+  }
+
+  Terms terms() {
+    return terms;
   }
 
   boolean isSlow() {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *       read, since a loss on anything else would waste its round.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
- *       runs again on the {@link DeferredValues} of the writers before it.
+ *       runs again on the {@link DeferredValues} of the writers before it. If the last few such
+ *       changes were alike, it asks at its first hot read, which saves refreshing that object.
  *   <li>A quick update races for all else. A race goes to its quickest runner, while a turn lasts
  *       as long as its holder takes, and chains the queues of all that it covers together.
  *   <li>If losses show that this is not enough, the next attempt reserves what the earlier ones
@@ -92,6 +93,9 @@ final class Reserver {
 
   /** All that the last attempt read, if the next may take deferred values. */
   private @Nullable ObjectSet deferrableReads;
+
+  /** What the attempts so far were last found to need, if they had to reserve it. */
+  private Reservation.@Nullable Terms needs;
 
   private long lastId;
   private boolean asked;
@@ -187,7 +191,9 @@ final class Reserver {
     }
     asked = true;
     long start = now();
-    if (!isTooLong()
+    if (losses == 0 && !Boolean.getBoolean("nofirst") && hotUsage.predictChange(id) instanceof Reservation.Terms change) {
+      await(change, change.exclusive(), shared.fetcher.newDeadline());
+    } else if (!isTooLong()
         && hotUsage.predict(id) instanceof Prediction(ObjectSet reads, long nanos)
         && millis(nanos) < Limits.RESERVATION_LIFE_MILLIS) {
       reserveHotReads(reads, nanos, shared.fetcher.newDeadline());
@@ -214,6 +220,8 @@ final class Reserver {
       if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
         tx.onReplacedBy(values);
       }
+    } else if (!hasItsTurn && isPredictedChange()) {
+      release(); // It has changed nothing hot after all.
     } else if (readsUnreserved) {
       asked = true;
       reserveHotReads(
@@ -224,7 +232,7 @@ final class Reserver {
   }
 
   void onCommitted(Tx tx) {
-    hotUsage.onCommitted(tx.writesHotObject(), now() - commitNanos);
+    hotUsage.onCommitted(tx, needs, now() - commitNanos);
   }
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
@@ -353,6 +361,11 @@ final class Reserver {
         && hotUsage.suitsDeferral();
   }
 
+  /** Whether the first attempt holds what it was expected to need for a change. */
+  private boolean isPredictedChange() {
+    return losses == 0 && needs == null && reservation != null && reservation.defers();
+  }
+
   private boolean races() {
     return losses < RACE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
   }
@@ -375,7 +388,7 @@ final class Reserver {
 
   /** A body that would hold up the writers of something contested gives way to them. */
   private void reserveNeeds(Deadline deadline) {
-    release();
+    boolean wasPredicted = isPredictedChange();
     long hold = millis(holdNanos);
     // A deferred commit's wait for its number is no part of its hold.
     boolean holdsWhileWaiting = writesHotObject && deferrableReads == null;
@@ -392,7 +405,7 @@ final class Reserver {
       read.addAll(deferrableReads);
     }
     boolean slow = isSlow(shared, bodyNanos) || (defers && timesLate > 1);
-    await(
+    needs =
         new Reservation.Terms(
             read.without(written),
             written.toSet(),
@@ -400,9 +413,15 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0),
-        contested.toSet(),
-        deadline);
+            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0);
+    if (wasPredicted
+        && needs.areQuickChange()
+        && reservation != null
+        && reservation.terms().include(needs)) {
+      return;
+    }
+    release();
+    await(needs, contested.toSet(), deadline);
     if (reservation == null) {
       shared.fetcher.refresh(cache, 0, deadline);
     }
