@@ -57,26 +57,65 @@ final class HeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1 2 3, 0", "1 1, 1", "1 2 3 4, 1"})
-  void anUpdateReservesAfterTwoLossesOnOneObjectOrFourOnAny(String changed, int reservations) {
-    User rival = connect();
-    Arrays.stream(ids).forEach(owner::read);
-    Arrays.stream(ids).forEach(rival::read);
-    Iterator<String> losses = List.of(changed.split(" ")).iterator();
-    int[] runs = {0};
-    owner.call(
+  @CsvSource({"1 2 3 4 5 6 7, 0", "1 1, 1", "1 2 3 1, 1", "1+2 2+3 3+4, 0", "1+2 3+4 2+3, 1"})
+  void aQuickUpdateReservesOnceALossBringsNoNewObject(String changed, int reservations) {
+    List<long[]> losses =
+        Stream.of(changed.split(" "))
+            .map(
+                places ->
+                    Stream.of(places.split("\\+"))
+                        .mapToLong(place -> ids[Integer.parseInt(place)])
+                        .toArray())
+            .toList();
+
+    assertThat(runsAfterLosing(ids, losses, 0)).isEqualTo(losses.size() + 1);
+    assertThat(scene.total("reservations")).isEqualTo(reservations);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"31, 0, 0", "32, 0, 1", "3, 150, 0", "4, 150, 1"})
+  void aRaceEndsAfter32LossesOrHalfASecond(int count, int lossMillis, int reservations) {
+    long[] read = owner.create(count);
+    List<long[]> losses = Arrays.stream(read).mapToObj(id -> new long[] {id}).toList();
+
+    assertThat(runsAfterLosing(read, losses, lossMillis * MILLIS)).isEqualTo(count + 1);
+    assertThat(scene.total("reservations")).isEqualTo(reservations);
+  }
+
+  @Test
+  void aFamiliarChangeOfAHotObjectTakesTwoRequests() {
+    User colleague = connect();
+    Runnable changeInTurn =
+        () -> {
+          for (int i = 0; i < 50; i++) {
+            colleague.increment(plan);
+            owner.increment(plan);
+            world.run(20 * MILLIS);
+          }
+        };
+    changeInTurn.run();
+    List<Reply> grants = scene.repliesTo(Request.Reserve.class);
+    List<Reply> commits = scene.repliesTo(Request.Commit.class);
+    List<Reply> refreshes = scene.repliesTo(Request.Refresh.class);
+    List<Reply> fetches = scene.repliesTo(Request.Fetch.class);
+    changeInTurn.run();
+
+    assertThat(grants).hasSize(100);
+    assertThat(commits).hasSize(100);
+    assertThat(refreshes).isEmpty();
+    assertThat(fetches).isEmpty();
+
+    // The next updates are not what their first read suggests.
+    owner.call(db -> db.write(tx -> tx.put(ids[1], tx.get(plan))));
+    colleague.call(
         db ->
             db.write(
                 tx -> {
-                  runs[0]++;
-                  Arrays.stream(ids).forEach(tx::get);
                   increment(tx, plan);
-                  if (losses.hasNext()) {
-                    overtakeOwner(rival, ids[Integer.parseInt(losses.next())]);
-                  }
+                  increment(tx, ids[1]);
                 }));
-    assertThat(runs[0]).isEqualTo(changed.split(" ").length + 1);
-    assertThat(scene.total("reservations")).isEqualTo(reservations);
+    assertThat(owner.read(plan)).isEqualTo((byte) 201);
+    assertThat(owner.read(ids[1])).isEqualTo((byte) 201);
   }
 
   @Test
@@ -172,16 +211,37 @@ final class HeatTest {
     assertThat(givenUp.get()).isPositive();
   }
 
-  /** Holds up all that the owner sends, until the rival has changed the object. */
-  private void overtakeOwner(User rival, long id) {
+  /** Has an update that reads these objects lose on each group in turn, and counts its runs. */
+  private int runsAfterLosing(long[] read, List<long[]> groups, long lossMicros) {
+    User rival = connect();
+    Arrays.stream(read).forEach(owner::read);
+    Arrays.stream(read).forEach(rival::read);
+    Iterator<long[]> losses = groups.iterator();
+    int[] runs = {0};
+    owner.call(
+        db ->
+            db.write(
+                tx -> {
+                  runs[0]++;
+                  Arrays.stream(read).forEach(tx::get);
+                  increment(tx, plan);
+                  if (losses.hasNext()) {
+                    overtakeOwner(rival, losses.next(), lossMicros);
+                  }
+                }));
+    return runs[0];
+  }
+
+  /** Holds up all that the owner sends, until so long after the rival has changed the objects. */
+  private void overtakeOwner(User rival, long[] changed, long micros) {
     Network network = scene.cluster.network();
     int site = owner.workstation.site();
     scene.cluster.machines().forEach(node -> network.cut(site, node.id(), Network.Cut.STALLS));
     var _ =
         rival.start(
             db -> {
-              long number = db.write(tx -> increment(tx, id));
-              world.after(0, network::mendAll);
+              long number = db.write(tx -> Arrays.stream(changed).forEach(id -> increment(tx, id)));
+              world.after(micros, network::mendAll);
               return number;
             });
   }

@@ -23,7 +23,7 @@ final class Heat implements Session.Participant {
   private static final double READ_CHANGES = 0.2;
 
   /** The same for a reservation, which costs a quick update about half of what a loss does. */
-  private static final double QUICK_UPDATE_CHANGES = Double.parseDouble(System.getProperty("qc", "0.25"));
+  private static final double QUICK_UPDATE_CHANGES = 0.4;
 
   /** A long body that loses has computed in vain. */
   private static final double LONG_UPDATE_CHANGES = 0.05;

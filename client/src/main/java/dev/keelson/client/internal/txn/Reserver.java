@@ -51,7 +51,7 @@ final class Reserver {
   private static final int DISTANT_CHANCE_LOSSES = 2;
 
   /** A quick update's race ends after this many losses, or this long. */
-  private static final int RACE_LOSSES = Integer.getInteger("races", 16);
+  private static final int RACE_LOSSES = 32;
 
   private static final long RACE_NANOS = 500_000_000;
 
@@ -155,11 +155,14 @@ final class Reserver {
     return losses >= 2;
   }
 
-  /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
+  /**
+   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that is in a
+   * race waits for a holder. If it were sent back to reserve, each holder would make more.
+   */
   boolean defers(Tx tx) {
     return reservation != null
         ? reservation.defers()
-        : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
+        : tx.computeNanos() <= Bodies.LONG_NANOS && (losses == 0 || !races()) && suitsDeferral(tx);
   }
 
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
@@ -191,7 +194,7 @@ final class Reserver {
     }
     asked = true;
     long start = now();
-    if (losses == 0 && !Boolean.getBoolean("nofirst") && hotUsage.predictChange(id) instanceof Reservation.Terms change) {
+    if (losses == 0 && hotUsage.predictChange(id) instanceof Reservation.Terms change) {
       await(change, change.exclusive(), shared.fetcher.newDeadline());
     } else if (!isTooLong()
         && hotUsage.predict(id) instanceof Prediction(ObjectSet reads, long nanos)
@@ -244,7 +247,7 @@ final class Reserver {
     learnFrom(tx);
     losses++;
     // On a busy page two winners often share an object by chance, but seldom all.
-    boolean lostAgain = lostBefore > 0 && (!races() || (lostBefore == tx.conflicts.size() && !Boolean.getBoolean("nosubset")));
+    boolean lostAgain = lostBefore > 0 && (!races() || lostBefore == tx.conflicts.size());
     // Each further loss would cost it a whole round.
     boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
     boolean reservesAll =
