@@ -156,13 +156,13 @@ final class Reserver {
   }
 
   /**
-   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that is in a
-   * race waits for a holder. If it were sent back to reserve, each holder would make more.
+   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that would
+   * not be deferred anyway waits for a holder. If it were sent back, each holder would make more.
    */
   boolean defers(Tx tx) {
     return reservation != null
         ? reservation.defers()
-        : tx.computeNanos() <= Bodies.LONG_NANOS && (losses == 0 || !races()) && suitsDeferral(tx);
+        : tx.computeNanos() <= Bodies.LONG_NANOS && !givesWay() && suitsDeferral(tx);
   }
 
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
@@ -369,6 +369,11 @@ final class Reserver {
     return losses == 0 && needs == null && reservation != null && reservation.defers();
   }
 
+  /** Whether it only reads something contested, and so would hold up the writers of that. */
+  private boolean givesWay() {
+    return contested.pageCount() > 0 && contested.without(written).pageCount() > 0;
+  }
+
   private boolean races() {
     return losses < RACE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
   }
@@ -389,14 +394,13 @@ final class Reserver {
     return bodyNanos > Bodies.LONG_NANOS;
   }
 
-  /** A body that would hold up the writers of something contested gives way to them. */
   private void reserveNeeds(Deadline deadline) {
     boolean wasPredicted = isPredictedChange();
     long hold = millis(holdNanos);
     // A deferred commit's wait for its number is no part of its hold.
     boolean holdsWhileWaiting = writesHotObject && deferrableReads == null;
     long longest = millis(holdNanos + (holdsWhileWaiting ? hotUsage.commitNanos(true) : 0));
-    boolean givesWay = contested.without(written).pageCount() > 0;
+    boolean givesWay = givesWay();
     double slack = isHurried() ? ROUND_SLACK : (givesWay || isDistant()) ? WAIT_SLACK : SLACK;
     long limit =
         (long) (slack * longest + (SLACK - slack) * millis(bodyNanos))
