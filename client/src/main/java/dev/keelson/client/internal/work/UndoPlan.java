@@ -13,8 +13,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -27,8 +25,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 public final class UndoPlan {
-  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
-
   private UndoPlan() {}
 
   /**
@@ -64,13 +60,7 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
-    undo.written()
-        .forEach(
-            id -> {
-              if (books.loadFilling(id) instanceof String load) {
-                throw stepOf(load, commit, id);
-              }
-            });
+    checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }
@@ -97,13 +87,45 @@ public final class UndoPlan {
     };
   }
 
+  /** Refuses a commit that has any bookkeeping, so that the undo can be one of several. */
+  public static Undo ofPlainCommit(
+      long commit,
+      String message,
+      List<Change> changes,
+      Bookkeeping books,
+      BooleanSupplier wasEverUndone) {
+    for (Change change : changes) {
+      long id = change.id();
+      if (books.loadRecordedIn(id) instanceof String load) {
+        throw stepOf(load, commit, id);
+      } else if (books.alternativeWithHead(id) != null || books.isDirectory(id)) {
+        throw new UndoRefusedException(
+            commit,
+            "It is work on a design alternative. Choose a span without it, or use `undo`",
+            List.of(id));
+      }
+    }
+    Undo undo = new Undo(commit, message, changes, wasEverUndone);
+    checkFillsNoLoad(undo, commit, books);
+    return undo;
+  }
+
+  private static void checkFillsNoLoad(Undo undo, long commit, Bookkeeping books) {
+    undo.written()
+        .forEach(
+            id -> {
+              if (books.loadFilling(id) instanceof String load) {
+                throw stepOf(load, commit, id);
+              }
+            });
+  }
+
   /** Whether a commit is an earlier one, or has made it again by undoing its undo. */
   private static boolean repeats(long later, long earlier, LongFunction<String> messages) {
     long commit = later;
     boolean isReversed = false;
     while (commit > earlier) {
-      Matcher undo = UNDO.matcher(messages.apply(commit));
-      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+      long undone = UndoCommits.undoneBy(messages.apply(commit));
       commit = undone < commit ? undone : 0;
       isReversed = !isReversed;
     }
