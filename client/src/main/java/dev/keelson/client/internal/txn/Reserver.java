@@ -156,8 +156,8 @@ final class Reserver {
   }
 
   /**
-   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that would
-   * not be deferred anyway waits for a holder. If it were sent back, each holder would make more.
+   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that would not
+   * be deferred anyway waits for a holder. If it were sent back, each holder would make more.
    */
   boolean defers(Tx tx) {
     return reservation != null

@@ -73,7 +73,8 @@ public final class Transactions {
 
   /** The objects that an update treats as hot. */
   public ObjectSet hotForUpdate() {
-    return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant(), hotUsage.hasLongBodies());
+    return heat.forUpdate(
+        hotUsage.updateNanos(), session.roundTrips.isDistant(), hotUsage.hasLongBodies());
   }
 
   synchronized AllocatedPages spaceIn(Cache cache) {
