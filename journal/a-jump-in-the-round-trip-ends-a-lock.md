@@ -1,6 +1,6 @@
 # A jump in the round trip ends a live client's lock
 
-This bug is open, and 0.5.0 has it too.
+[Fixed in 0.7.0](decisions/a-client-keeps-its-place.md#a-jump-in-the-round-trip). 0.5.0 and 0.6.0 have it. The rest was written while it was open.
 
 **Found by** an independent model tester, on real processes.
 

@@ -43,9 +43,8 @@ final class StarvedNodesTest {
     checkThatSeparateUpdatesDoNotTimeOut();
   }
 
-  /** On about one seed in seven, the clients' first pings and dials fill the nodes for too long. */
+  /** The clients' first pings and dials must not fill the nodes. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void updatesOfSeparateObjectsDoNotTimeOutOnAnySeed() {
     Scene.onSeeds(100, () -> new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut());
   }
@@ -140,10 +139,14 @@ final class StarvedNodesTest {
     }
   }
 
-  /** Most workstations are idle, and only reconnect. */
+  /** Most workstations are idle, and only reconnect. Calls time out on about one seed in three. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aLightLoadIsCarriedWhileThousandsReconnect() {
+    Scene.onSeeds(30, () -> new StarvedNodesTest().checkThatALightLoadIsCarriedAfterARestart());
+  }
+
+  private void checkThatALightLoadIsCarriedAfterARestart() {
     List<Owner> active = connectOwners(2000).subList(0, 100);
     setEventCost(1500);
     callOnceEach(active, 200 * MILLIS, (db, owner) -> increment(db, owner.id));
