@@ -22,7 +22,7 @@ All scripts were run on 50 others, and those below on as many as it says. The wh
 | `DeckPlanTest.distantReadersGoInRounds` | 10 of 60 | [A referral in the middle of a round](a-referral-made-a-distant-reader-miss-its-round.md) | 0 of 60 |
 | `DeckPlanTest`, distant writers | 9 of 20 | [A round and a pause each](distant-writers-queued-for-rounds.md). On seed 18, twelve arrive in 2.6 s, and their rounds take half of the next six seconds | **Open:** 1 of 52. `aBurstOfDistantWritersGetsThroughInEightRoundTrips` stages that burst, and is expected to fail |
 | `SlowDisksTest.anElectionTakesAFewFsyncs` | 3 of 300 | [A voter's lucky fsync](a-voter-stood-against-its-candidate.md) | 0 of 300 |
-| `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` | 3 of 20 | As the nodes slow down, each client pings and dials several times before it has learned that answers queue. Steps grow to 2 to 4 s, and almost nothing commits for 22 s, on a passing seed too. A first update needs four or five requests in turn. No fix was tried, since the same timers decide how soon a dead node is left | [Fixed](decisions/a-client-keeps-its-place.md). 0 of 100 |
+| `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` | 3 of 20 | As the nodes slow down, each client pings and dials several times before it has learned that answers queue. Steps grow to 2 to 4 s, and almost nothing commits for 22 s, on a passing seed too. A first update needs four or five requests in turn. No fix was tried, since the same timers decide how soon a dead node is left | **Open,** but [rarer](decisions/a-client-keeps-its-place.md): 1 of 100. `...OnAnySeed` also tries slower nodes, and is expected to fail |
 
 ## Seeds 101 to 150
 

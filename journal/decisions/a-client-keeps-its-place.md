@@ -26,7 +26,7 @@ Simulated, three nodes that all restart, and 100 updates in the next 20 s. The c
 | The same: `aLightLoadIsCarriedWhileThousandsReconnect` | All calls time out | None does on four seeds of six |
 | 2,000 workstations, 1 ms an event: calls that fail | 0 | 0 |
 | 1,000 workstations of which 500 hold locks, 1 ms an event: calls that fail | 38 | 2 |
-| No restart, nodes that slow down: seeds on which updates of separate objects time out | About one in seven | 0 of 100 |
+| No restart, nodes that slow down: seeds on which updates of separate objects time out | About one in seven | 0 of 100, and 1 of 100 after other changes |
 
 ## A jump in the round trip
 
