@@ -4,6 +4,7 @@ import dev.keelson.protocol.*;
 import dev.keelson.server.host.*;
 import dev.keelson.server.node.disk.StoreOnDisk;
 import dev.keelson.server.node.disk.io.DiskReads;
+import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.support.*;
 import java.lang.management.ManagementFactory;
 import java.nio.file.*;
@@ -70,7 +71,7 @@ public class StoreCosts {
       merger.tick();
       nanos[1] += cpu() - start;
       start = cpu();
-      disk.tidy();
+      while (disk.store().tryToMerge(() -> new Space(0, 1L << 40, 1L << 40))) {}
       nanos[2] += cpu() - start;
     }
     double all = (double) versions * checkpoints;
