@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -136,6 +137,43 @@ class MemorySessionRestoreTest extends RestoreFixture {
       each.write("widen", tx -> tx.put(main, new Pipe(40)));
       assertThat(each.clashes()).extracting(Clash::id).containsExactly(main.id());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileWithoutEditsRemembersWhatItShowedBeforeAndAfterTheRestore(boolean reopens) {
+    Path backup = backup(original);
+    Path file = scratch.resolve("work");
+    session = db.edit(file);
+    session.read(view -> view.get(main));
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+    if (reopens) {
+      session.close();
+      session = db.edit(file);
+    }
+    session.read(view -> view.get(spare));
+    setBore(main, 9);
+
+    session.write("widen", tx -> tx.put(spare, new Pipe(40)));
+    assertThat(session.clashes()).isEmpty();
+    session.write("widen", tx -> tx.put(main, new Pipe(40)));
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session keeps no values of its displays, so it cannot compare them",
+      withExceptions = ConflictException.class)
+  void aPlainPutOfAnObjectThatNobodyChangedIsSavedAfterARestore() {
+    session.read(view -> view.get(main));
+    replace(original, backup(original));
+    assertThat(bore(main)).isOne();
+
+    Pipe shown = session.read(view -> view.get(main));
+    session.write("widen", tx -> tx.put(main, new Pipe(shown.bore + 5)));
+    session.save();
+    assertThat(bore(main)).isEqualTo(6);
   }
 
   @Test

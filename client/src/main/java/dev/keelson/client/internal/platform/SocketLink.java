@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
@@ -327,6 +328,9 @@ final class SocketLink implements Platform.Link {
         listener.onNode();
       }
       throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
+    } catch (ProtocolException e) {
+      listener.onNode();
+      throw e;
     } catch (IOException e) {
       // A node with TLS just hangs up on a client without, which looks like a node that died.
       throw security == null
