@@ -75,7 +75,7 @@ public final class Delta {
 
   private static boolean agree(byte[] from, byte[] to, int at, int shared) {
     int end = at + AGREEMENT_BYTES;
-    return end <= shared && Arrays.equals(from, at, end, to, at, end);
+    return end <= shared && from[at] == to[at] && Arrays.equals(from, at, end, to, at, end);
   }
 
   private static int sharedTail(byte[] from, byte[] to) {

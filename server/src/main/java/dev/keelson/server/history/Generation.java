@@ -3,12 +3,10 @@ package dev.keelson.server.history;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
  * The versions that a node applied between two checkpoints, on top of the store as the first one
@@ -28,6 +26,8 @@ public final class Generation {
   private static final int VALUE = 28;
 
   private static final long NOWHERE = PageHeads.NOWHERE;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int TOUCHED_BYTES = 8 * CACHE_LINE_BYTES;
   private static final int ARRAY_HEADER_BYTES = 32;
   private static final int FIRST_CHUNK_BYTES = 1 << 10;
   private static final int LARGEST_CHUNK_BYTES = 8 << 20;
@@ -136,61 +136,36 @@ public final class Generation {
     return found.toLongArray();
   }
 
-  /** Visits each object's newest version in id order. Any thread may, once nothing is added. */
-  public void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
-    long[] places = new long[Ids.SLOTS];
-    for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
-      if (!wantsShard.test(CommitLog.shardOf(Ids.of(page, 0)))) {
-        continue;
-      }
-      long found = 0;
-      for (long place = heads.get(page); place != NOWHERE; ) {
-        byte[] chunk = chunks[(int) (place >>> 32)];
-        long id = (long) LONG.get(chunk, (int) place);
-        if ((found & Ids.bit(id)) == 0) {
-          found |= Ids.bit(id);
-          places[Ids.slot(id)] = place;
-        }
-        place = (long) LONG.get(chunk, (int) place + PREVIOUS);
-      }
-      for (; found != 0; found &= found - 1) {
-        long place = places[Long.numberOfTrailingZeros(found)];
-        if (!visit(chunks[(int) (place >>> 32)], (int) place, visitor)) {
-          return;
-        }
-      }
-    }
+  /** The place of a page's last version. Places rise as versions are added. */
+  long headOf(long page) {
+    return heads.get(page);
   }
 
-  /** Visits every version, by id and then newest first. Any thread may, once nothing is added. */
-  void forEachVersion(IntPredicate wantsShard, ObjectVisitor visitor) {
-    for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
-      if (wantsShard.test(CommitLog.shardOf(Ids.of(page, 0))) && !forEachVersion(page, visitor)) {
-        return;
-      }
-    }
+  /** The place of the page's version before, or {@link PageHeads#NOWHERE}. */
+  long previousOf(long place) {
+    return field(place, PREVIOUS);
   }
 
-  /** The same for one page. Returns whether the visitor would go on. */
-  boolean forEachVersion(long page, ObjectVisitor visitor) {
-    LongArrayList places = new LongArrayList();
-    for (long place = heads.get(page); place != NOWHERE; place = field(place, PREVIOUS)) {
-      places.add(place);
+  long idAt(long place) {
+    return field(place, 0);
+  }
+
+  long numberAt(long place) {
+    return field(place, NUMBER);
+  }
+
+  boolean visit(long place, ObjectVisitor visitor) {
+    return visit(chunks[(int) (place >>> 32)], (int) place, visitor);
+  }
+
+  /** Brings a version of the usual size into the processor's cache, without waiting for its length. */
+  int touch(long place) {
+    byte[] chunk = chunks[(int) (place >>> 32)];
+    int sum = 0;
+    for (int line = 0; line < TOUCHED_BYTES; line += CACHE_LINE_BYTES) {
+      sum += chunk[Math.min((int) place + line, chunk.length - 1)];
     }
-    // A load and the commit log fill a page in order, which a merge sort sees in one pass.
-    LongArrays.reverse(places.elements(), 0, places.size());
-    places.sort(
-        (long a, long b) ->
-            field(a, 0) != field(b, 0)
-                ? Long.compare(field(a, 0), field(b, 0))
-                : Long.compare(field(b, NUMBER), field(a, NUMBER)));
-    for (int i = 0; i < places.size(); i++) {
-      long place = places.getLong(i);
-      if (!visit(chunks[(int) (place >>> 32)], (int) place, visitor)) {
-        return false;
-      }
-    }
-    return true;
+    return sum;
   }
 
   private long field(long place, int offset) {

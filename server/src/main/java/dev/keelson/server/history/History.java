@@ -83,7 +83,7 @@ public final class History {
 
   /** A generation that has ended, on its way through a checkpoint. */
   public final class Cut {
-    final Generation generation;
+    private final SortedVersions versions;
 
     /** Its own file, and those that the disk declined before a pin needed them. */
     private final List<SpanFile> files;
@@ -97,7 +97,7 @@ public final class History {
     private TableValues table = new TableValues();
 
     private Cut(Span closed) {
-      generation = Objects.requireNonNull(closed.generation);
+      versions = new SortedVersions(Objects.requireNonNull(closed.generation));
       files =
           spans.stream()
               .filter(span -> span.equals(closed) || isAwaitingFile(span))
@@ -119,14 +119,14 @@ public final class History {
      */
     public void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
       table = new TableValues();
-      generation.forEachNewest(wantsShard, table.noting(visitor));
+      versions.forEachNewest(wantsShard, table.noting(visitor));
     }
 
     /** Writes the files for which there is room, and returns what to record. Any thread. */
     public HistoryImage save() {
       HistoryImage image = skip();
       for (SpanFile file : files) {
-        if (file.write(file.hasAllOf(generation) ? table : new TableValues())
+        if (file.write(versions, table)
             instanceof SpanImage saved) {
           image = image.with(saved);
         }
@@ -136,7 +136,7 @@ public final class History {
 
     /** Instead of {@link #save}: the generation ends with its memory. Any thread. */
     public HistoryImage skip() {
-      made = new Generation(generation.pages(), chunks);
+      made = new Generation(versions.generation().pages(), chunks);
       return before;
     }
 

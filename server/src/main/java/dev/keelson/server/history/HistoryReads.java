@@ -94,7 +94,7 @@ final class HistoryReads {
         Commits commits = new Commits(firstId, endId);
         boolean more = true;
         for (long page = Ids.page(firstId); more && page == Ids.page(commits.nextId); page++) {
-          more = generation.forEachVersion(page, commits);
+          more = new SortedVersions(generation, page).forEachVersion(_ -> true, commits);
         }
         if (!commits.versions.isEmpty()) {
           context.send(asked.from, commits.result(asked));

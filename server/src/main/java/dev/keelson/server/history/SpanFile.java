@@ -4,6 +4,7 @@ import dev.keelson.server.history.HistoryImage.SpanImage;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.HistoryFileWriter;
 import dev.keelson.server.history.files.TableValues;
+import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -37,15 +38,23 @@ final class SpanFile {
     followedAfter.defaultReturnValue(Long.MAX_VALUE);
   }
 
-  /** Returns the span as saved, or null if there is no room. Any thread. */
-  @Nullable SpanImage write(TableValues table) {
+  /** Returns the span as saved, or null if there is no room. Any thread.
+   *
+   * @param stored what the checkpoint has put into its table
+   */
+  @Nullable SpanImage write(SortedVersions stored, TableValues storedValues) {
+    boolean isOwn = stored.generation() == generation;
+    SortedVersions versions = isOwn ? stored : new SortedVersions(generation);
+    // A table with a shard's copy has more than this history.
+    TableValues table = isOwn && followedAfter.isEmpty() ? storedValues : new TableValues();
+    Checkpoint.Contents applied = visitor -> forEachApplied(versions, visitor);
     List<HistoryFile.Image> files = List.of();
     if (generation.pages() > 0) {
-      HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied, table);
+      HistoryFile.Image file = HistoryFileWriter.write(store, name, applied, table);
       if (file == null && favoured) {
         onReserve = true;
         store.favour(name);
-        file = HistoryFileWriter.write(store, name, this::forEachApplied, table);
+        file = HistoryFileWriter.write(store, name, applied, table);
       }
       if (file == null) {
         return null;
@@ -54,11 +63,6 @@ final class SpanFile {
     }
     written = files;
     return image.with(files);
-  }
-
-  /** Whether a table of this generation has nothing but its history, and no shard's copy. */
-  boolean hasAllOf(Generation written) {
-    return generation == written && followedAfter.isEmpty();
   }
 
   /** The checkpoint is stored. The span is among these, unless it was dropped meanwhile. */
@@ -79,8 +83,8 @@ final class SpanFile {
    * Leaves out a shard's copy, which is no history and may be many times its share. What the
    * replica applied meanwhile stays, since it may be the last that has those writes.
    */
-  private void forEachApplied(ObjectVisitor visitor) {
-    generation.forEachVersion(
+  private void forEachApplied(SortedVersions versions, ObjectVisitor visitor) {
+    versions.forEachVersion(
         shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
         (id, number, bytes, offset, length) ->
             (number > through.get(CommitLog.shardOf(id))
