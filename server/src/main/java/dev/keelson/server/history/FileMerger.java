@@ -23,8 +23,11 @@ final class FileMerger {
   /** So few files are searched as quickly without a directory. */
   private static final int MAX_UNLISTED = 3;
 
-  /** Each directory stands for one digit of the count of files, so 999 files have three. */
-  private static final int RADIX = 10;
+  /** Large files are listed this many at a time, since each listing rewrites earlier entries. */
+  private static final int LARGE_FILES_AT_ONCE = 8;
+
+  /** A directory of this size is cheap to rewrite for each new file. */
+  private static final long SMALL_DIRECTORY_BYTES = 256 << 10;
 
   /** Bounds the memory and time of one job. */
   private static final int MAX_LISTED_AT_ONCE = 100;
@@ -61,7 +64,10 @@ final class FileMerger {
       set.dropDirectories();
     }
     if (!set.unlisted().isEmpty()) {
-      list(set);
+      if (set.unlisted().size() >= LARGE_FILES_AT_ONCE
+          || HistoryFile.bytesOf(set.unlisted()) < BYTES_PER_FILE) {
+        list(set);
+      }
     } else if (set.files().size() > FREE_FILES + set.bytes() / BYTES_PER_FILE) {
       List<HistoryFile> small = smallestNeighbours(set.files());
       write(
@@ -77,7 +83,7 @@ final class FileMerger {
     List<Directory> all = set.directories();
     int kept = all.size();
     int weight = next.size();
-    while (kept > 0 && digits(all.get(kept - 1).weight()) <= digits(weight)) {
+    while (kept > 0 && joins(all.get(kept - 1), weight)) {
       weight += all.get(--kept).weight();
     }
     List<Directory> last = List.copyOf(all.subList(kept, all.size()));
@@ -91,8 +97,9 @@ final class FileMerger {
         outdated);
   }
 
-  private static int digits(int weight) {
-    return weight < RADIX ? 1 : 1 + digits(weight / RADIX);
+  /** A large directory is rewritten only when that doubles it. */
+  private static boolean joins(Directory earlier, int laterFiles) {
+    return earlier.weight() <= laterFiles || earlier.file().bytes() <= SMALL_DIRECTORY_BYTES;
   }
 
   private static List<HistoryFile> smallestNeighbours(List<HistoryFile> files) {
