@@ -6,6 +6,7 @@ import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -75,16 +76,27 @@ final class Overlay {
     return true;
   }
 
-  /** Shows a lookup its slots. It reads no run below those that have them, and no other block. */
+  /**
+   * Shows a lookup its slots. It reads no run below those that have them, and no other block. The
+   * disk is asked for all the runs' blocks at once, so that a page in many runs waits only once.
+   */
   static void read(List<Run> newestFirst, PageLookup lookup) {
     long firstId = Ids.of(lookup.page(), 0);
     int page = Run.pageInExtent(firstId);
     long missing = lookup.missing();
+    List<Cursor> cursors = new ArrayList<>();
     for (int i = 0; i < newestFirst.size() && missing != 0; i++) {
       Cursor cursor = new Cursor(newestFirst.get(i), page, page, lookup.since());
       long here = cursor.enter(page) & missing;
       missing &= ~here;
-      for (long slots = cursor.narrowTo(here, lookup); slots != 0; slots &= slots - 1) {
+      if (here != 0) {
+        cursor.wantedSlots = here;
+        cursors.add(cursor);
+      }
+    }
+    cursors.stream().skip(1).forEach(Cursor::prefetch);
+    for (Cursor cursor : cursors) {
+      for (long slots = cursor.narrowFor(lookup); slots != 0; slots &= slots - 1) {
         cursor.visit(firstId + Long.numberOfTrailingZeros(slots), lookup);
       }
     }
@@ -184,15 +196,23 @@ final class Overlay {
       return mask;
     }
 
-    /**
-     * Of these slots of the page, settles the values that the lookup withholds. Returns the rest.
-     */
-    long narrowTo(long slots, PageLookup lookup) {
-      wantedSlots = slots;
+    /** Large values are left out, since a lookup may withhold them. */
+    void prefetch() {
       for (int at = block; at < nextPageBlock; at++) {
-        if ((index.mask(at) & slots) != 0
-            && index.newest(at) > since
-            && withholds(index, at, lookup)) {
+        if (isWanted(at) && index.length(at) > 0 && index.largeValueLength(at) == 0) {
+          table.prefetch(index.offset(at), index.length(at));
+        }
+      }
+    }
+
+    private boolean isWanted(int at) {
+      return (index.mask(at) & wantedSlots) != 0 && index.newest(at) > since;
+    }
+
+    /** Of the wanted slots, settles the values that the lookup withholds. Returns the rest. */
+    long narrowFor(PageLookup lookup) {
+      for (int at = block; at < nextPageBlock; at++) {
+        if (isWanted(at) && withholds(index, at, lookup)) {
           wantedSlots &= ~index.mask(at);
         }
       }
@@ -246,8 +266,7 @@ final class Overlay {
       bufferOffset = index.offset(block);
       unreadBlock = block + 1;
       while (pageAt(unreadBlock) <= lastPage
-          && index.newest(unreadBlock) > since
-          && (index.mask(unreadBlock) & wantedSlots) != 0
+          && isWanted(unreadBlock)
           && index.offset(unreadBlock + 1) - bufferOffset <= Table.READ_BYTES) {
         unreadBlock++;
       }

@@ -4,6 +4,7 @@ import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DiskReads;
+import dev.keelson.server.node.disk.io.PageCache;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -82,6 +83,19 @@ public final class Table implements Closeable {
         throw UnusableFolderException.damaged(path, "it is cut short");
       }
       done += read;
+    }
+  }
+
+  /** Has the disk begin a read that will follow, if the table is open. */
+  void prefetch(long offset, long length) {
+    if (offset + length <= bytes && retainIfOpen() instanceof OpenTable open) {
+      try {
+        PageCache.prefetch(open.mapped(), offset, length);
+      } catch (IOException leftToTheRead) {
+        // It reports the error, if that lasts.
+      } finally {
+        open.release();
+      }
     }
   }
 
