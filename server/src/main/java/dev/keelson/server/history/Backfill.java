@@ -125,6 +125,7 @@ final class Backfill {
   private final SuspectShards suspects;
   private final LastingPins lasting = new LastingPins();
   private long fetchedVersions;
+  private boolean holesWait;
 
   /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
   private final List<Want> unsaved = new ArrayList<>();
@@ -138,7 +139,9 @@ final class Backfill {
     suspects = new SuspectShards(history);
   }
 
-  void tick() {
+  /** While holes wait, only pins are fetched. */
+  void tick(boolean holesWait) {
+    this.holesWait = holesWait;
     List.copyOf(fetches.values()).forEach(Fetch::tick);
     Pins pins = setting.pins().get();
     lasting.update(context.now(), pins.all());
@@ -471,6 +474,7 @@ final class Backfill {
       if (fetches.size() < (want.isCompaction() ? 1 : MAX_FETCHES)
           && retryMicros(want) <= context.now()
           && !fetches.containsKey(want.shard())
+          && !(holesWait && want instanceof Hole)
           && !isFutile(want)
           && hasBase(want)) {
         Fetch fetch = Fetch.of(setting, want, neededBytes(want), end -> onEnd(want, end));
@@ -517,7 +521,7 @@ final class Backfill {
         unsaved.add(want);
         retention.onFetched();
       }
-      tick();
+      tick(holesWait);
       if (want.isCompaction() && fetches.isEmpty()) {
         history.requestCheckpoint();
       }

@@ -82,14 +82,15 @@ public final class HistoryUpkeep {
    * Does what is due.
    *
    * @param isCurrent whether the node has applied everything that was committed when it started
+   * @param isCatchingUp whether replicas are fetching their objects, which goes before old versions
    */
-  public void tick(boolean isCurrent) {
+  public void tick(boolean isCurrent, boolean isCatchingUp) {
     hasSeenPresent = isCurrent;
     retention.collect(pins(), isCurrent);
     merger.tick();
     scrubber.tick();
     if (isCurrent) {
-      backfill.tick();
+      backfill.tick(isCatchingUp);
     }
   }
 

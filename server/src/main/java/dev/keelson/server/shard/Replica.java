@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
  * follows the feed from there, and between decisions it copies the next range of objects as of the
  * very number that it has applied. Before it jumps, it applies what it can of the shard's replay
- * window, since no other replica may have those versions.
+ * window, since no other replica may have those versions. It asks for no missed write that the copy has yet to reach.
  *
  * <p>A replica stays whole on a full disk, since its shard stops growing. If it lacks writes that
  * do not fit even so, it has <em>failed</em>, and counts only for deletions. Once the floor has
@@ -151,6 +151,7 @@ final class Replica {
 
   private boolean copyingRange;
   private long retryMicros = Long.MIN_VALUE;
+  private long answeredMicros = Long.MIN_VALUE;
 
   /** Rises when the queue is rebuilt, which voids the calls in flight. */
   private int restarts;
@@ -289,6 +290,11 @@ final class Replica {
     return !queue.isEmpty() && context.now() > queue.getFirst().arrivedMicros + PATIENCE_MICROS;
   }
 
+  /** Whether it does not count yet, and peers have given it something since a time. */
+  boolean isGainingSince(long micros) {
+    return !isReady() && answeredMicros > micros;
+  }
+
   boolean isCopyingRange() {
     return copyingRange;
   }
@@ -329,6 +335,22 @@ final class Replica {
     }
   }
 
+  /**
+   * For a replica that does not count, and whose repairs keep newer writes waiting in memory. It
+   * applies those, and copies the rest. The floor shows that a majority has what it passes over.
+   */
+  void copyInsteadOfRepairing() {
+    Ledger.ShardNotes notes = feed.ledger().shard(shard);
+    if (state == State.CATCHING_UP
+        && replayThrough == NONE
+        && !notes.hasReplayWindow()
+        && applied() < notes.floor()) {
+      finishDecision();
+      copySince = applied();
+      beginCopy(applied());
+    }
+  }
+
   /** Voids the calls in flight, and gives up its history. */
   void drop() {
     finishDecision();
@@ -359,7 +381,11 @@ final class Replica {
         context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
         bytes += next.weight();
       } else if (!fitsDisk(next) && (state == State.COPYING || !lacksValues(next))) {
-        applyOnlyDeletions(next.decision);
+        applyDeletions(next.decision);
+        skippedFromId = onShard(next.decision.commit().written()).reduce(skippedFromId, Math::min);
+        bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
+      } else if (isOverdue(next) && isAheadOfCopy(next)) {
+        applyDeletions(next.decision);
         bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
       } else {
         repair(next);
@@ -483,17 +509,22 @@ final class Replica {
       copySince = applied;
     }
     if (copySince != WHOLE) {
-      state = State.COPYING;
-      history.onCopying(shard, copySince, Math.max(applied, floor));
-      copyFromId = Ids.firstOf(shard);
-      skippedFromId = NONE;
-      hasAllDeletions = false;
+      beginCopy(Math.max(applied, floor));
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
     clearQueue();
     replayThrough = NONE;
     feed.replay(shard, Math.max(applied, floor), this::onDecision);
+  }
+
+  private void beginCopy(long applied) {
+    state = State.COPYING;
+    history.onCopying(shard, copySince, applied);
+    copyFromId = Ids.firstOf(shard);
+    skippedFromId = NONE;
+    hasAllDeletions = false;
+    catchUpTo = Long.MAX_VALUE;
   }
 
   private void clearQueue() {
@@ -539,10 +570,9 @@ final class Replica {
   }
 
   /** A decision names what it deletes. Any values that it wrote are left to the copy. */
-  private void applyOnlyDeletions(Decision decision) {
+  private void applyDeletions(Decision decision) {
     onShard(decision.commit().deleted())
         .forEach(id -> history.add(id, decision.number(), true, new byte[0]));
-    skippedFromId = onShard(decision.commit().written()).reduce(skippedFromId, Math::min);
   }
 
   private LongStream onShard(long[] ids) {
@@ -578,11 +608,21 @@ final class Replica {
     return state == State.COPYING && context.host().diskIsFull() && isCurrent;
   }
 
+  /** Whether its writes are no longer expected from their gateway. */
+  private boolean isOverdue(Pending pending) {
+    long patience = pending.isBulk() ? BULK_PATIENCE_MICROS : PATIENCE_MICROS;
+    return context.now() >= pending.arrivedMicros + patience
+        && !credits.isLeased(pending.decision.commit().stageKey());
+  }
+
+  /** Whether the copy will bring all that it wrote, or later versions. */
+  private boolean isAheadOfCopy(Pending pending) {
+    return state == State.COPYING
+        && onShard(pending.decision.commit().written()).allMatch(id -> id >= copyFromId);
+  }
+
   private void repair(Pending first) {
-    long patience = first.isBulk() ? BULK_PATIENCE_MICROS : PATIENCE_MICROS;
-    if (repairing
-        || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)
-        || credits.isLeased(first.decision.commit().stageKey())) {
+    if (repairing || context.now() < retryMicros || !isOverdue(first)) {
       return;
     } else if (!mayRepair(first)) {
       releaseRoom();
@@ -668,6 +708,7 @@ final class Replica {
           if (restarts == restartsThen) {
             retryMicros =
                 result.status() == Status.OK ? Long.MIN_VALUE : context.now() + PATIENCE_MICROS;
+            answeredMicros = result.status() == Status.OK ? context.now() : answeredMicros;
             then.accept(result);
           }
         });

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
@@ -30,6 +31,7 @@ import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Unstage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** When the replica on node 3 counts towards a majority, and what it serves. */
@@ -226,6 +228,59 @@ class ReplicaGuardsTest {
   }
 
   @Test
+  void copyAsksForNoMissedWriteThatItHasYetToReach() {
+    crashBehindTheFloor();
+    cluster.node(1).checkpointsStalled = true;
+    writer.commit(put(a, "2"));
+    three.start();
+    cluster.runUntil(() -> replicaNow().equals("2,DELETED"));
+
+    assertThat(cluster.measure(3, "versions_repaired")).isZero();
+  }
+
+  @Test
+  void copyAsksForAMissedWriteThatItHasPassed() {
+    crashBehindTheFloor();
+    var ranges = holdRanges(0);
+    three.start();
+    cluster.runUntil(() -> !ranges.held().isEmpty());
+    commitPastNodeThree(put(a, "2"));
+    answerUpTo(b, ranges, Version.value(a, created + 2, "1".getBytes(UTF_8)));
+    ranges.discard();
+    cluster.awaitReady();
+
+    assertThat(replicaNow()).isEqualTo("2,DELETED");
+  }
+
+  @Test
+  void fetchesNoHistoryWhileACopyGainsButDoesBesideOneThatIsStuck() {
+    crashBehindTheFloor();
+    var ranges = holdRanges(1);
+    three.start();
+    answerUpTo(Ids.firstOf(1) + 1, ranges);
+    cluster.run(2000);
+    assertThat(replicaNow()).isEqualTo("1,DELETED");
+    assertThat(cluster.measure(3, "history_versions_fetched")).isZero();
+
+    cluster.runUntil(() -> asked(query -> query instanceof PeerMessage.StretchTo));
+  }
+
+  @Test
+  void copiesOnceNewWritesPileUpBehindItsRepairs() {
+    three.crash();
+    writer.commit(put(a, "1"));
+    cluster.hold(e -> e.message() instanceof Read read && read.query() instanceof Exactly);
+    three.start();
+    for (int i = 0; i < 300; i++) {
+      writer.commit(put(b, "x".repeat(30_000)));
+    }
+    writer.commit(put(b, "2"));
+    cluster.awaitReady();
+
+    assertThat(replicaNow()).isEqualTo("1,2");
+  }
+
+  @Test
   void rangeAskedForBeforeAGapDoesNotEndTheCopy() {
     var ranges = restartBehindTheFloor();
     cluster.hold(Read.class, 3, ANY);
@@ -331,16 +386,32 @@ class ReplicaGuardsTest {
 
   /** Returns the hold on the first range of its copy, in which a is "1" and b is deleted. */
   private ScriptedNetwork<NodeCore>.Hold restartBehindTheFloor() {
+    crashBehindTheFloor();
+    var ranges = cluster.hold(ReadResult.class, ANY, 3);
+    three.start();
+    cluster.runUntil(() -> !ranges.held().isEmpty());
+    return ranges;
+  }
+
+  private void crashBehindTheFloor() {
     cluster.awaitCheckpoint(3);
     three.crash();
     writer.commit(delete(b));
     writer.commit(put(a, "1"));
     cluster.overflowLog();
     cluster.awaitSettled();
-    var ranges = cluster.hold(ReadResult.class, ANY, 3);
-    three.start();
-    cluster.runUntil(() -> !ranges.held().isEmpty());
-    return ranges;
+  }
+
+  private ScriptedNetwork<NodeCore>.Hold holdRanges(int shard) {
+    return cluster.hold(
+        e ->
+            e.message() instanceof Read read
+                && read.shard() == shard
+                && read.query() instanceof PeerMessage.RangeAt);
+  }
+
+  private boolean asked(Predicate<PeerMessage.Query> wanted) {
+    return cluster.sent(Read.class, 3, ANY).stream().map(Read::query).anyMatch(wanted);
   }
 
   /** Makes the running node miss a commit, and then get a snapshot in which it is settled. */
@@ -355,10 +426,14 @@ class ReplicaGuardsTest {
 
   /** Plays the peer that node 3 asks first. */
   private void answer(ScriptedNetwork<NodeCore>.Hold repairs, Version version) {
-    cluster.runUntil(() -> !repairs.held().isEmpty());
-    var asked = repairs.held().getFirst();
+    answerUpTo(0, repairs, version);
+  }
+
+  private void answerUpTo(long nextId, ScriptedNetwork<NodeCore>.Hold reads, Version... versions) {
+    cluster.runUntil(() -> !reads.held().isEmpty());
+    var asked = reads.held().getFirst();
     long call = ((Read) asked.message()).call();
-    cluster.deliver(asked.to(), 3, new ReadResult(call, Status.OK, List.of(version), 0));
+    cluster.deliver(asked.to(), 3, new ReadResult(call, Status.OK, List.of(versions), nextId));
   }
 
   private String exactly(long... numbers) {
