@@ -85,7 +85,7 @@ public record Tuning(
   /** The defaults for a node with this much heap and this many cores. */
   public static Tuning forMachine(long heapBytes, int cores) {
     return new Tuning(
-        Math.min(256L << 20, heapBytes / 24),
+        Math.min(512L << 20, heapBytes / 24),
         30_000_000,
         heapBytes / 12,
         5_000_000,

@@ -61,7 +61,7 @@ public final class Disk implements Closeable {
       long totalBytes = Math.min(limitBytes, new Device(folder).totalBytes());
       int segmentBytes = Math.clamp(Long.highestOneBit(totalBytes / 32), 64 << 10, 16 << 20);
       return new WriteAheadLog.Layout(
-          segmentBytes, Math.clamp(totalBytes / 8 / segmentBytes, 0, 32));
+          segmentBytes, Math.clamp(totalBytes / 8 / segmentBytes, 0, 64));
     }
   }
 
