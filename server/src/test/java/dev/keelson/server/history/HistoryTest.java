@@ -785,7 +785,7 @@ class HistoryTest {
     History.Cut cut = history.cut(Map.of(0, number, CommitLog.SHARD, number));
     image = Codec.of(HistoryImage.class).decode(Codec.of(HistoryImage.class).encode(cut.save()));
     Stored next = stored.copy();
-    cut.generation.forEachNewest(
+    cut.forEachNewest(
         _ -> true,
         (id, version, bytes, offset, length) -> {
           next.objects.put(
