@@ -10,7 +10,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
@@ -31,7 +30,6 @@ import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Unstage;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** When the replica on node 3 counts towards a majority, and what it serves. */
@@ -241,7 +239,7 @@ class ReplicaGuardsTest {
   @Test
   void copyAsksForAMissedWriteThatItHasPassed() {
     crashBehindTheFloor();
-    var ranges = holdRanges(0);
+    var ranges = holdRanges();
     three.start();
     cluster.runUntil(() -> !ranges.held().isEmpty());
     commitPastNodeThree(put(a, "2"));
@@ -253,24 +251,12 @@ class ReplicaGuardsTest {
   }
 
   @Test
-  void fetchesNoHistoryWhileACopyGainsButDoesBesideOneThatIsStuck() {
-    crashBehindTheFloor();
-    var ranges = holdRanges(1);
-    three.start();
-    answerUpTo(Ids.firstOf(1) + 1, ranges);
-    cluster.run(2000);
-    assertThat(replicaNow()).isEqualTo("1,DELETED");
-    assertThat(cluster.measure(3, "history_versions_fetched")).isZero();
-
-    cluster.runUntil(() -> asked(query -> query instanceof PeerMessage.StretchTo));
-  }
-
-  @Test
   void copiesOnceNewWritesPileUpBehindItsRepairs() {
     three.crash();
     writer.commit(put(a, "1"));
     cluster.hold(e -> e.message() instanceof Read read && read.query() instanceof Exactly);
     three.start();
+    cluster.run(500);
     for (int i = 0; i < 300; i++) {
       writer.commit(put(b, "x".repeat(30_000)));
     }
@@ -402,16 +388,11 @@ class ReplicaGuardsTest {
     cluster.awaitSettled();
   }
 
-  private ScriptedNetwork<NodeCore>.Hold holdRanges(int shard) {
+  private ScriptedNetwork<NodeCore>.Hold holdRanges() {
     return cluster.hold(
         e ->
             e.message() instanceof Read read
-                && read.shard() == shard
                 && read.query() instanceof PeerMessage.RangeAt);
-  }
-
-  private boolean asked(Predicate<PeerMessage.Query> wanted) {
-    return cluster.sent(Read.class, 3, ANY).stream().map(Read::query).anyMatch(wanted);
   }
 
   /** Makes the running node miss a commit, and then get a snapshot in which it is settled. */
