@@ -19,6 +19,7 @@ import java.util.List;
  */
 public final class ChangeLog {
   private static final int MAX_BUCKETS = 1 << 18;
+  private static final int NEIGHBOUR_BITS = 8;
   private static final int MAX_CONFLICTS = 64;
 
   /**
@@ -28,7 +29,7 @@ public final class ChangeLog {
   private static final int MAX_COUNTED = 4 * Ids.SLOTS;
 
   // A change in the ring: the id, or its complement for a deletion; the commit number; and how far
-  // back the bucket's previous change is, or 0.
+  // back the bucket's previous change is, in commits (the high half) and in changes, or 0.
   private static final int ID = 0;
   private static final int NUMBER = 1;
   private static final int STEP = 2;
@@ -52,19 +53,6 @@ public final class ChangeLog {
     this.ring = new long[CHANGE_LONGS * capacity];
     this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MAX_BUCKETS)];
     this.completeAfter = completeAfter;
-  }
-
-  private ChangeLog(ChangeLog original) {
-    capacity = original.capacity;
-    ring = original.ring.clone();
-    buckets = original.buckets.clone();
-    nextPosition = original.nextPosition;
-    completeAfter = original.completeAfter;
-  }
-
-  /** A log with the same changes, which shares nothing with this one. */
-  public ChangeLog copy() {
-    return new ChangeLog(this);
   }
 
   /** Every change after this commit number is known. */
@@ -124,10 +112,10 @@ public final class ChangeLog {
         found |= Ids.bit(id);
         out.add(Version.mark(id, ring[at + NUMBER], ring[at + ID] < 0));
       }
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return found;
   }
@@ -148,10 +136,10 @@ public final class ChangeLog {
       }
       oldest = looked == MAX_COUNTED ? ring[at + NUMBER] - 1 : oldest;
       count += ring[at + ID] == id ? 1 : 0;
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return count;
   }
@@ -178,10 +166,10 @@ public final class ChangeLog {
         commits += ring[at + NUMBER] == lastNumber ? 0 : 1;
         lastNumber = ring[at + NUMBER];
       }
-      if (ring[at + STEP] == 0) {
+      if (!hasPreviousAfter(at, oldest)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return new Activity(commits, changes);
   }
@@ -226,10 +214,10 @@ public final class ChangeLog {
       long id = ring[at + ID] < 0 ? ~ring[at + ID] : ring[at + ID];
       if (Ids.page(id) == page && (mask & Ids.bit(id)) != 0) {
         return Math.max(last, ring[at + NUMBER]);
-      } else if (ring[at + NUMBER] <= last || ring[at + STEP] == 0) {
+      } else if (!hasPreviousAfter(at, last)) {
         break;
       }
-      position -= ring[at + STEP];
+      position -= (int) ring[at + STEP];
     }
     return last;
   }
@@ -238,12 +226,19 @@ public final class ChangeLog {
     int at = placeOf(nextPosition);
     int bucket = bucketOf(page);
     long step = nextPosition - buckets[bucket + 1];
+    long commits = Math.min(number - buckets[bucket], Integer.MAX_VALUE);
     completeAfter = Math.max(completeAfter, ring[at + NUMBER]);
     ring[at + ID] = markedId;
     ring[at + NUMBER] = number;
-    ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : step;
+    ring[at + STEP] =
+        buckets[bucket + 1] == 0 || step >= capacity ? 0 : commits << Integer.SIZE | step;
     buckets[bucket] = number;
     buckets[bucket + 1] = nextPosition++;
+  }
+
+  /** It spares a walk the cache miss of looking at a change that is too old. */
+  private boolean hasPreviousAfter(int at, long number) {
+    return ring[at + STEP] != 0 && ring[at + NUMBER] - (ring[at + STEP] >>> Integer.SIZE) > number;
   }
 
   /** Which of 64 pages may have changed. It has no branches, so its cache misses overlap. */
@@ -260,7 +255,8 @@ public final class ChangeLog {
     return CHANGE_LONGS * ((int) position & (capacity - 1));
   }
 
+  /** Pages that are used together are mostly neighbours, so their buckets are too. */
   private int bucketOf(long page) {
-    return (int) HashCommon.mix(page) << 1 & (buckets.length - 1);
+    return (int) (HashCommon.mix(page >>> NEIGHBOUR_BITS) + page) << 1 & (buckets.length - 1);
   }
 }

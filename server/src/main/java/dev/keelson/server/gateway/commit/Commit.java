@@ -2,6 +2,7 @@ package dev.keelson.server.gateway.commit;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -13,6 +14,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.commit.BulkStager.Outage;
 import dev.keelson.server.gateway.commit.Stager.Part;
+import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
@@ -24,7 +26,7 @@ import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * STAGING --at once, if the replicas are prompt. They answer the leader too--> ASKED
  * ASKED --the leader has not heard a majority in time--> STAGING
  * STAGING --a majority of every shard--> STAGED
- * STAGED --a leader is known--> ASKED --its commit result--> answered
+ * STAGED --a leader is known--> ASKED --the feed has it, or a result comes--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
@@ -51,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 final class Commit {
   /** Also the longest wait for another commit. A younger one has nothing to time out. */
   static final long RESEND_MICROS = 50_000;
+
+  private static final long[] NO_IDS = {};
 
   private enum Phase {
     WAITING,
@@ -233,7 +237,11 @@ final class Commit {
 
   /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
   private boolean mayAskAhead() {
-    boolean may = log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    boolean may =
+        feed.ledger().version().includes(FormatVersion.V0_7)
+            && parts.size() <= StageRound.PLACES
+            && log.leader() != 0
+            && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
     may &= path.feed().ledger().topology().nodes().size() <= GatewayLimits.MAX_NODES_TO_ASK_AHEAD;
     for (Part part : parts) {
       may &= part.isLikelyDurableSoon();
@@ -252,16 +260,12 @@ final class Commit {
       }
     }
 
-    for (Part part : parts) {
-      if (asksAhead) {
-        part.copyAnswersTo(log.leader());
-      }
-      part.start();
-    }
     beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
     if (asksAhead) {
       askedAhead = true;
-      path.stager().sendWithBatches(log.leader(), new PeerMessage.DecideOnceStaged(beginAsking()));
+      path.stager().startAndAsk(parts, log.leader(), beginAsking());
+    } else {
+      parts.forEach(part -> part.start(null));
     }
     path.route().preview(key, request.writes(), weight);
     if (queuedAsHot) {
@@ -448,6 +452,16 @@ final class Commit {
     }
   }
 
+  /**
+   * The feed has this commit. If the log keeps its writes, the leader says when they are safe (I1).
+   */
+  void onDecision(Decision decision) {
+    if (!decision.isKept()) {
+      check(phase == Phase.ASKED, "only what was asked for is decided (I7)");
+      onCommitResult(new CommitResult(key, 0, new Reply.Committed(decision.number())));
+    }
+  }
+
   private void onCommitResult(CommitResult commitResult) {
     path.route().onLeftLog(key, commitResult.reply() instanceof Reply.Committed);
     if (upload != null && commitResult.reply() instanceof Reply.Committed) {
@@ -591,12 +605,16 @@ final class Commit {
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
-    LongArrayList ids = new LongArrayList();
-    for (Write write : request.writes()) {
+    List<Write> writes = request.writes();
+    long[] ids = NO_IDS;
+    int count = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
       if (write.kind() == kind || write.kind() == otherKind) {
-        ids.add(write.id());
+        ids = count == 0 ? new long[writes.size() - i] : ids;
+        ids[count++] = write.id();
       }
     }
-    return ids.toLongArray();
+    return count == ids.length ? ids : Arrays.copyOf(ids, count);
   }
 }
