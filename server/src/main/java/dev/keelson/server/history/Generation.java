@@ -158,7 +158,9 @@ public final class Generation {
     return visit(chunks[(int) (place >>> 32)], (int) place, visitor);
   }
 
-  /** Brings a version of the usual size into the processor's cache, without waiting for its length. */
+  /**
+   * Brings a version of the usual size into the processor's cache, without waiting for its length.
+   */
   int touch(long place) {
     byte[] chunk = chunks[(int) (place >>> 32)];
     int sum = 0;

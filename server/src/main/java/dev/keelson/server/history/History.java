@@ -126,8 +126,7 @@ public final class History {
     public HistoryImage save() {
       HistoryImage image = skip();
       for (SpanFile file : files) {
-        if (file.write(versions, table)
-            instanceof SpanImage saved) {
+        if (file.write(versions, table) instanceof SpanImage saved) {
           image = image.with(saved);
         }
       }

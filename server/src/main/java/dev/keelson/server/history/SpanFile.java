@@ -38,7 +38,8 @@ final class SpanFile {
     followedAfter.defaultReturnValue(Long.MAX_VALUE);
   }
 
-  /** Returns the span as saved, or null if there is no room. Any thread.
+  /**
+   * Returns the span as saved, or null if there is no room. Any thread.
    *
    * @param stored what the checkpoint has put into its table
    */

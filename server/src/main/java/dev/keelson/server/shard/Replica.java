@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
  * follows the feed from there, and between decisions it copies the next range of objects as of the
  * very number that it has applied. Before it jumps, it applies what it can of the shard's replay
- * window, since no other replica may have those versions. It asks for no missed write that the copy has yet to reach.
+ * window, since no other replica may have those versions. It asks for no missed write that the copy
+ * has yet to reach.
  *
  * <p>A replica stays whole on a full disk, since its shard stops growing. If it lacks writes that
  * do not fit even so, it has <em>failed</em>, and counts only for deletions. Once the floor has

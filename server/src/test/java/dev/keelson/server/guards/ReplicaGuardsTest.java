@@ -390,9 +390,7 @@ class ReplicaGuardsTest {
 
   private ScriptedNetwork<NodeCore>.Hold holdRanges() {
     return cluster.hold(
-        e ->
-            e.message() instanceof Read read
-                && read.query() instanceof PeerMessage.RangeAt);
+        e -> e.message() instanceof Read read && read.query() instanceof PeerMessage.RangeAt);
   }
 
   /** Makes the running node miss a commit, and then get a snapshot in which it is settled. */

@@ -47,6 +47,10 @@ public final class PageCache {
 
   private static @Nullable MethodHandle function(String name, FunctionDescriptor type) {
     Linker linker = Linker.nativeLinker();
-    return linker.defaultLookup().find(name).map(at -> linker.downcallHandle(at, type)).orElse(null);
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(at -> linker.downcallHandle(at, type))
+        .orElse(null);
   }
 }
