@@ -84,7 +84,7 @@ final class SortedVersions {
         isWanted = wantsShard.test(shard);
       }
       if (isWanted
-          && !(wantsOlder && to > from + 1
+          && !((wantsOlder && to > from + 1)
               ? visitByNumber(Arrays.copyOfRange(places.elements(), from, to), visitor)
               : generation.visit(newest, visitor))) {
         return false;
