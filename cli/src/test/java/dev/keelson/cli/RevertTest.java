@@ -127,16 +127,6 @@ class RevertTest {
     assertThat(keelson("backup", "verify", file).succeeds()).contains("at commit " + first + ",");
   }
 
-  @Test
-  void theLogShowsTheNamesOfASavesEdits() {
-    var session = ann.edit();
-    for (String status : List.of("check", "approve")) {
-      session.write(status, tx -> tx.modify(parts.get(0), part -> new Part(part.kg, status)));
-    }
-    session.save();
-    assertThat(keelson("log", "-n1", cluster).succeeds()).contains("\"check approve\"");
-  }
-
   private long setKg(Keelson db, Ref<Part> ref, int kg) {
     return db.write(
         tx -> {

@@ -277,8 +277,7 @@ public interface EditingSession extends AutoCloseable {
   /**
    * Commits all the edits in one transaction, and returns its number, or {@link Commit#NONE} if
    * they write nothing. The session is then empty, and can be used again. After any exception it
-   * keeps its edits. The commit's message has each distinct message of the edits, one a line, or
-   * their labels if there is none.
+   * keeps its edits. The commit's message has each distinct message of the edits, one a line.
    *
    * <p>If the last save was made by this method and was in doubt, this call resolves it. It returns
    * that commit's number if there is one, and otherwise saves.

@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.editing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
@@ -14,13 +12,11 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.protocol.Limits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,17 +161,6 @@ final class Saver {
     }
   }
 
-  /** As many distinct ones as an ordinary message holds, one a line. */
-  private static String labelsOf(EditLog log) {
-    String all =
-        log.edits().stream().map(RecordedEdit::label).distinct().collect(Collectors.joining("\n"));
-    String cut =
-        all.length() > Limits.MESSAGE_CHARS
-            ? all.substring(0, Limits.MESSAGE_CHARS - 3) + "..."
-            : all;
-    return new String(cut.getBytes(UTF_8), UTF_8); // Half of a surrogate pair is no text.
-  }
-
   private boolean attempt(
       Tx tx, EditLog log, Changes changes, @Nullable Consumer<Transaction> last) {
     outcomes.onLost();
@@ -210,8 +195,7 @@ final class Saver {
     }
     tx.finish(new Changes());
     state.keeper.completeSave(tx);
-    String messages = log.size.messagesAnd(tx.message());
-    tx.setJoinedMessage(messages.isEmpty() ? labelsOf(log) : messages);
+    tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
     SaveAttempt save =
         new SaveAttempt(
             tx.snapshot(),
