@@ -43,14 +43,18 @@ final class StarvedNodesTest {
     checkThatSeparateUpdatesDoNotTimeOut(6 * MILLIS);
   }
 
-  /** The clients' first pings and dials fill the nodes for too long: at 6 ms, on one seed in 100. */
+  /**
+   * The clients' first pings and dials fill the nodes for too long: at 6 ms, on one seed in 100.
+   */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void updatesOfSeparateObjectsDoNotTimeOutOnAnySeed() {
-    Scene.onSeeds(100, () -> {
-      new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(6 * MILLIS);
-      new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(9 * MILLIS);
-    });
+    Scene.onSeeds(
+        100,
+        () -> {
+          new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(6 * MILLIS);
+          new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(9 * MILLIS);
+        });
   }
 
   private void checkThatSeparateUpdatesDoNotTimeOut(long eventMicros) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The pause between two dials doubles, so thousands of clients that wait for busy nodes add only
  * a few handshakes each. It is longer still while two nodes have taken a connection and not
- * answered. Once half of the client's timeout has passed in silence, it dials all the
- * addresses that it was given.
+ * answered. Once half of the client's timeout has passed in silence, it dials all the addresses
+ * that it was given.
  *
  * <p>The client's lock guards it.
  */
