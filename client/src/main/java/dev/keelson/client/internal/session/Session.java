@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
   private static final System.Logger LOG = System.getLogger(Session.class.getName());
 
-  /** While a transaction fetches, evicted pages are forgotten this many at a time. */
-  private static final int FORGET_PAGES = 256;
-
   /** A part of the client with business of its own. Called under the lock; it may post. */
   public interface Participant {
     default void onOpened() {}
@@ -69,6 +66,7 @@ public final class Session {
   private final List<Participant> participants = new ArrayList<>();
   private final KnownGateways gateways;
   private final Ticker ticker;
+  private final ForgetPace forgetPace;
   private final CallQueue calls;
   private final Handshake handshake;
   private final Failover failover;
@@ -81,6 +79,7 @@ public final class Session {
     this.platform = platform;
     UsageMeter usage = new UsageMeter(counters, platform.nanoTime());
     gateways = new KnownGateways(platform, options.addresses());
+    forgetPace = new ForgetPace(platform.nanoTime());
     ticker = new Ticker(platform, lock, guard, new Ticks());
     calls = new CallQueue(platform, guard, leases, counters, ticker::wake);
     dialer = new Dialer(platform, new Hello.Client(options.name()), counters, calls::takeCallId);
@@ -308,9 +307,9 @@ public final class Session {
       return;
     }
     calls.add(exchange);
-    if (cache().tracking.pullBusyPages()
-        || !(exchange.request instanceof Request.Fetch)
-        || cache().tracking.forgettablePages() >= FORGET_PAGES) {
+    boolean anyPulled = cache().tracking.pullBusyPages();
+    if (forgetPace.isDueWithRequest(
+        cache().tracking.forgettablePages(), anyPulled, platform.nanoTime())) {
       sendForget();
     }
     calls.sendQueued();
@@ -448,6 +447,7 @@ public final class Session {
     ObjectSet objects = cache().tracking.takeForgettable(calls.pagesBeingFetched()::contains);
     if (objects.pageCount() > 0) {
       post(Request.Forget.of(objects), null);
+      forgetPace.onSent(platform.nanoTime());
     }
   }
 
@@ -525,7 +525,9 @@ public final class Session {
       if (failover.tick() instanceof Connection current) {
         heartbeats.tick(current, current.open && failover.wantsPing(), Session.this::isRelying);
         if (current.open) {
-          sendForget();
+          if (forgetPace.isDueAlone(cache().tracking.forgettablePages(), platform.nanoTime())) {
+            sendForget();
+          }
           participants.forEach(Participant::onTick);
         }
         calls.flushLater();
