@@ -48,11 +48,10 @@ public final class WarmUp {
   private long nowMicros;
   private long client;
   private long lastCall;
-  private int committed;
 
   private WarmUp() {}
 
-  /** Returns how many commits were acknowledged. */
+  /** Returns how many commits were made. */
   public static int run() {
     WarmUp warmUp = new WarmUp();
     List<Topology.Node> nodes =
@@ -64,7 +63,7 @@ public final class WarmUp {
     for (int tick = 0; tick < TICKS; tick++) {
       warmUp.tick();
     }
-    return warmUp.committed;
+    return (int) warmUp.members.getFirst().feed.ledger().commitNumber();
   }
 
   private void tick() {
@@ -146,10 +145,9 @@ public final class WarmUp {
               "",
               List.of(),
               null);
-      context.send(raft.leader(), new PeerMessage.DecideOnceStaged(request));
-      var stored = List.of(new PeerMessage.PartResult(call, 0, PeerMessage.Status.OK));
+      context.send(raft.leader(), new PeerMessage.DecideRound(call, List.of(request), 1));
       members.forEach(
-          replica -> replica.context.send(raft.leader(), new PeerMessage.Durable(stored)));
+          replica -> replica.context.send(raft.leader(), new PeerMessage.RoundDurable(call, 1)));
     }
 
     private void forward(Request.Sequenced request) {
@@ -167,7 +165,6 @@ public final class WarmUp {
         case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
         case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
         case PeerMessage.CommitResult(_, _, Reply.Registered(long issued)) -> client = issued;
-        case PeerMessage.CommitResult(_, _, Reply.Committed _) -> committed++;
         default -> {}
       }
     }
