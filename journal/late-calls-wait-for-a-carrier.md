@@ -17,3 +17,5 @@ A profile showed no method of the library above 3%. `LateCallsTest` shows that t
 **No fix was found.** A call returns on its caller's thread, which the library cannot make run. Programs that may saturate their cores should share one connection, or use platform threads.
 
 **Test.** `BusyCarriersTest`, which is expected to fail. It passes once its threads compute nothing between calls.
+
+A second look during 0.7.0 found no fix either. The test's threads compute for 30 s in all on one carrier, so some must return late in any order.
