@@ -25,8 +25,8 @@ final class Heat implements Session.Participant {
   /** The same for a reservation, which costs a quick update about half of what a loss does. */
   private static final double QUICK_UPDATE_CHANGES = 0.4;
 
-  /** A long body that loses has computed in vain. */
-  private static final double LONG_UPDATE_CHANGES = 0.05;
+  /** The same where a loss is dear, as for a long body, or the remedy cheap, as a split is. */
+  private static final double WARY_UPDATE_CHANGES = 0.05;
 
   /** This often is hot however quick the updates are, since a race would not survive a stall. */
   private static final double ALWAYS_HOT_PER_SECOND = 15;
@@ -86,8 +86,8 @@ final class Heat implements Session.Participant {
   }
 
   /** Those that may well change during an update that takes this long. */
-  ObjectSet forUpdate(long nanos, boolean distant, boolean hasLongBody) {
-    double changes = hasLongBody ? LONG_UPDATE_CHANGES : QUICK_UPDATE_CHANGES;
+  ObjectSet forUpdate(long nanos, boolean distant, boolean wary) {
+    double changes = wary ? WARY_UPDATE_CHANGES : QUICK_UPDATE_CHANGES;
     return fasterThan(
         distant
             ? DISTANT_CHANGES * 1e9 / nanos

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.ObjectSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class IndexContention implements Contention {
   private static final int MOST_WRITES_TO_SPREAD = 1024;
 
   private final PageMasks hotReads;
+  private final ObjectSet warm;
   private final PageMasks written;
   private final @Nullable Reserver reserver;
   private final Platform platform;
@@ -24,15 +26,18 @@ final class IndexContention implements Contention {
   /**
    * Judges by these sets, as they grow.
    *
+   * @param warm objects that change often enough to be spread out, if not to be reserved
    * @param reserver null unless the transaction is an attempt of an update
    */
   IndexContention(
       PageMasks hotReads,
+      ObjectSet warm,
       PageMasks written,
       @Nullable Reserver reserver,
       Platform platform,
       LongConsumer onBranch) {
     this.hotReads = hotReads;
+    this.warm = warm;
     this.written = written;
     this.reserver = reserver;
     this.platform = platform;
@@ -41,13 +46,17 @@ final class IndexContention implements Contention {
 
   @Override
   public boolean isContested(long id) {
-    return (hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id)))
+    return (isWarm(id) || (reserver != null && reserver.hasLostOn(id)))
         && written.size() < MOST_WRITES_TO_SPREAD;
   }
 
   @Override
   public boolean isCrowded(long id) {
-    return hotReads.contains(id) || (reserver != null && reserver.hasLostTwice());
+    return isWarm(id) || (reserver != null && reserver.hasLostTwice());
+  }
+
+  private boolean isWarm(long id) {
+    return hotReads.contains(id) || warm.contains(id);
   }
 
   @Override

@@ -77,6 +77,11 @@ public final class Transactions {
         hotUsage.updateNanos(), session.roundTrips.isDistant(), hotUsage.hasLongBodies());
   }
 
+  /** Those that cost an update in twenty an attempt, which is too few to reserve them for. */
+  ObjectSet warmForUpdate() {
+    return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant(), true);
+  }
+
   synchronized AllocatedPages spaceIn(Cache cache) {
     if (cache.isVoid()) {
       throw new DatabaseReplacedException();

@@ -126,6 +126,7 @@ public sealed class Tx extends Attempt
       contention =
           new IndexContention(
               hotReads,
+              shared.warmForUpdate(),
               writes.ids(),
               reserver,
               session.platform,
