@@ -29,9 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumRead {
 
   /**
-   * The next round starts without waiting for the last, after half the time that rounds take. So a
-   * slow network costs little waiting, and a leader that many gateways have slowed is asked less.
+   * The next round starts without waiting for the last, so a slow network costs little waiting. The
+   * nodes share this many open rounds, so a leader that they have slowed is asked less often. Each
+   * may have two. See journal/decisions/rounds-of-the-read-index.md.
    */
+  private static final int ROUNDS_OF_CLUSTER = 48;
+
   private static final long MIN_OVERLAP_MICROS = 900;
 
   private static final long MAX_OVERLAP_MICROS = 5_000;
@@ -74,7 +77,7 @@ public final class QuorumRead {
   /** When every voter is asked again, if a round is still open. */
   private long retryMicros;
 
-  /** The least time between the starts of two open rounds: a moving average of half a round. */
+  /** The least time between the starts of two open rounds, as a moving average. */
   private long overlapMicros = MIN_OVERLAP_MICROS;
 
   /** The worst lag that the last round's majority reported. */
@@ -125,9 +128,9 @@ public final class QuorumRead {
             long micros = context.now() - open.removeFirst().startMicros;
             hedging.onAnswer(micros);
             context.time(Latency.QUORUM_READ, micros);
-            long half = micros / 2;
+            long share = micros / roundsAtOnce();
             overlapMicros +=
-                (Math.clamp(half, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;
+                (Math.clamp(share, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;
             retryMicros = context.now() + retryDelayMicros();
           }
         }
@@ -152,6 +155,11 @@ public final class QuorumRead {
     if (!open.isEmpty() && open.getFirst().number > roundAskedOfAll) {
       hedgeIfLate(now);
     }
+  }
+
+  /** This node's share. It leaves room under {@link #MAX_ROUNDS} for rounds that are late. */
+  private int roundsAtOnce() {
+    return Math.clamp(ROUNDS_OF_CLUSTER / Math.max(1, raft.memberCount()), 2, MAX_ROUNDS / 2);
   }
 
   /** Questions to cores that lag are queued and not lost, and more would lengthen those queues. */

@@ -332,6 +332,10 @@ public final class Raft {
         context.lagMicros());
   }
 
+  int memberCount() {
+    return machine.members().size();
+  }
+
   long identity() {
     return machine.identity();
   }

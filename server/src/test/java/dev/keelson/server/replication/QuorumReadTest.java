@@ -52,6 +52,25 @@ class QuorumReadTest {
   }
 
   @Test
+  void slowRoundsInASmallClusterStillBeginAMillisecondApart() {
+    for (int round = 0; round < 40; round++) {
+      var answers = group.hold(Present.class, ANY, 3);
+      var read = group.read(3);
+      group.run(8);
+      answers.release();
+      assertThat(read).isDone();
+    }
+    group.hold(Present.class, ANY, 3);
+    assertThat(group.read(3)).isNotDone();
+    long first = group.sent(AskPresent.class, 3, 1).getLast().round();
+
+    assertThat(group.read(3)).isNotDone();
+    assertThat(group.sent(AskPresent.class, 3, 1).getLast().round()).isEqualTo(first);
+    group.run(1);
+    assertThat(group.sent(AskPresent.class, 3, 1).getLast().round()).isEqualTo(first + 1);
+  }
+
+  @Test
   void readNeedsNoDisk() {
     group.propose(1, "a");
     group.nodes().forEach(node -> node.logStalled = true);
