@@ -53,5 +53,7 @@ The servers in the last row. Waits are means in ms, and the bare round trip is I
 | Turns a second | 186, 223 | 209, 243 |
 | Sockets in the cluster | 8, 12 | 255, 480 |
 
+At 22,000 transactions a second on an otherwise idle machine, 0.6.0 did 8,497 (on a busy host), 9,722 and 10,384 for each core-second, and `c2bd6517` in turn 10,338, 10,795 and 10,297. So there the loss itself does not show.
+
 The pings are 0.8 sends a second for each other node. The turns are the watch's own timer of 25 ms, which a busy thread takes along with other work.
 By arithmetic, one of 240 nodes makes 190 such sends a second, which is under 1% of a core, and has 956 sockets to other nodes instead of about 490. That size was not run.

@@ -65,8 +65,6 @@ class QuorumReadTest {
     long first = group.sent(AskPresent.class, 3, 1).getLast().round();
 
     assertThat(group.read(3)).isNotDone();
-    assertThat(group.sent(AskPresent.class, 3, 1).getLast().round()).isEqualTo(first);
-    group.run(1);
     assertThat(group.sent(AskPresent.class, 3, 1).getLast().round()).isEqualTo(first + 1);
   }
 
