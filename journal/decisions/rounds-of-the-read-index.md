@@ -1,6 +1,6 @@
 # Rounds of the read index, and the other waits within a hop
 
-**This holds.** In a small cluster, rounds of the read index begin about a millisecond apart, however slow the network is. Eight other ways to shorten a hop were tried and not kept.
+**This holds.** In a small cluster, rounds of the read index begin about a millisecond apart, however slow the network is. Other ways to shorten a hop were tried and not kept.
 
 ## The problem
 
@@ -39,6 +39,23 @@ The round itself varies by 0.4 between rows that cannot affect it, so the differ
 | `h` | Turns 0.28 ms apart everywhere | 20.4 | 31.6 | 6.41 | 4.69 | 3.15 | 206 |
 | | `k`, `c`, `e` and `i` together | 19.1 | 33.6 | 5.66 | 4.99 | 3.41 | 206 |
 
+### The same on starved servers
+
+[A second trial](more-switches-for-hops.diff), on top of the first, had four gateways on each node and 32 periods for each row. One server's host took 3 cores, the bare round trip between servers was 12 to 39 ms, and a fifth of all transactions starved.
+We should have looked at the hosts first. **Nothing helped,** and nothing can be concluded for quiet hosts. Packets are those that the servers received, for each transaction.
+
+| switch | | read index | its round | packets | CPU |
+|---|---|---|---|---|---|
+| `k` | The gateways on two threads | 13.6 | 12.4 | 4.73 | 299 |
+| `w` | On four | 14.9 | 14.0 | 4.73 | 334 |
+| `r` | Successive rounds ask different voters | 14.0 | 12.8 | 4.65 | 291 |
+| `c` | | 13.6 | 12.4 | 4.76 | 291 |
+| `e` | | 14.0 | 12.8 | 4.62 | 295 |
+| `g` | Its periods happened to count more finished transactions | 14.0 | 13.2 | 4.07 | 257 |
+| `q` | A client turns `TCP_QUICKACK` off before each write, so that its acknowledgement rides on its next request | 13.2 | 12.4 | 4.39 | 288 |
+
+For each send, `q` had 1.38 packets come in, and every other row 1.39 to 1.44. That 3% would make the client need the module `jdk.net`.
+
 ### One virtual machine of 32 cores
 
 Both runs shared it, and its host was busy: the processors waited for 400 s in 174. Tails were meaningless, and medians of reads nearly so. All agents were on one thread unless a row says otherwise.
@@ -63,7 +80,7 @@ Both runs shared it, and its host was busy: the processors waited for 400 s in 1
 ## Why the others were not kept
 
 - **A turn costs 50 to 80 µs however little it holds.** So shorter pauses buy about 0.3 ms for a tenth of `peak-a`'s CPU, and a thread for each gateway costs half as much again.
-- **Asking every voter** takes 0.4 to 0.6 ms off a round under uneven delays. It adds 5 to 25% more sends, on a network that packets fill. Try asking different voters in successive rounds instead: an answer also serves all earlier rounds, so that would add none.
+- **Asking every voter** takes 0.4 to 0.6 ms off a round under uneven delays. It adds 5 to 25% more sends, on a network that packets fill. `r` adds none, since an answer also serves all earlier rounds. It has yet to be tried on quiet hosts.
 - **`e` and `g`** may each be worth 0.3 to 0.5 ms a hop, for 1 to 2% of the CPU. That is within this run's noise, and all of them together showed nothing.
 - **Spreading threads sooner** took 1.2 ms off a read and 4 off an update on separate servers, for 9% more CPU. On one machine it lost both. No rule that we found tells the two apart.
 - **A smaller young generation.** We guessed that the collector sets the p99 of `peak-a`. With 256 MB its pauses were mostly 3 to 9 ms, and with 32 or 64 they were 2 to 5. Side by side, reads' p99 was 8.8 against 7.3, 12.0 against 8.8, and 6.7 against 7.5, and with 128 MB it was 7.2 against 7.2 and 8.7 against 7.8. CPU was level.
@@ -88,4 +105,4 @@ On the separate servers a gateway sent 25,500 packets a second for 21,800 writes
 
 - **The goal of 1.3 bare round trips for a hop is not shown.** In the trial a round trip between cores took 1.2 to 1.4 times the servers' own bare one, and 1.8 times a workstation's. A read of a shard took as long.
 - **A server whose host takes its CPU still causes seconds.** One lost 3.7 cores. Its two gateways' threads, which need half a core each, were full, and served 4,500 read indexes a second of 7,000. Five cores were idle.
-  Four gateways for eight cores might give it room, if the host shares by processor. Each costs a pass over the feed, so try that once the feed is cheap.
+  We guessed that more threads would give it room. In the second trial they did not: the starved server's own bare round trip was 39 ms. Its workstations must leave it.
