@@ -24,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  *       read, since a loss on anything else would waste its round.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
- *       runs again on the {@link DeferredValues} of the writers before it.
+ *       runs again on the {@link DeferredValues} of the writers before it. If the last few such
+ *       changes were alike, it asks at its first hot read, which saves refreshing that object.
+ *   <li>A quick update races for all else. A race goes to its quickest runner, while a turn lasts
+ *       as long as its holder takes, and chains the queues of all that it covers together.
  *   <li>If losses show that this is not enough, the next attempt reserves what the earlier ones
- *       needed before it begins.
+ *       needed before it begins. So no update races for ever.
  * </ul>
  */
 final class Reserver {
@@ -46,6 +49,11 @@ final class Reserver {
   private static final int CHANCE_LOSSES = 4;
 
   private static final int DISTANT_CHANCE_LOSSES = 2;
+
+  /** A quick update's race ends after this many losses, or this long. */
+  private static final int RACE_LOSSES = 32;
+
+  private static final long RACE_NANOS = 500_000_000;
 
   /** A reservation's time runs from its grant, about this long before the body can begin. */
   private static final long GRANT_MILLIS = 25;
@@ -74,6 +82,7 @@ final class Reserver {
   private final HotObjectUsage hotUsage;
   private final Cache cache;
   private final Permit permit;
+  private final long beganNanos;
 
   /** What conflicted or is hot. */
   private final PageMasks contested = new PageMasks();
@@ -84,6 +93,9 @@ final class Reserver {
 
   /** All that the last attempt read, if the next may take deferred values. */
   private @Nullable ObjectSet deferrableReads;
+
+  /** What the attempts so far were last found to need, if they had to reserve it. */
+  private Reservation.@Nullable Terms needs;
 
   private long lastId;
   private boolean asked;
@@ -120,6 +132,7 @@ final class Reserver {
     this.hotUsage = shared.hotUsage;
     this.cache = cache;
     this.permit = permit;
+    this.beganNanos = now();
   }
 
   /** The reservation of the current attempt, if it has one. */
@@ -142,11 +155,14 @@ final class Reserver {
     return losses >= 2;
   }
 
-  /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
+  /**
+   * What the commit of this attempt says of itself. See {@link Request.Commit}. One that would not
+   * be deferred anyway waits for a holder. If it were sent back, each holder would make more.
+   */
   boolean defers(Tx tx) {
     return reservation != null
         ? reservation.defers()
-        : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
+        : tx.computeNanos() <= Bodies.LONG_NANOS && !givesWay() && suitsDeferral(tx);
   }
 
   /** Whether the body outlasts any reservation, so that one would hold writers up in vain. */
@@ -165,7 +181,8 @@ final class Reserver {
 
   /** Whether a body that meets a hot object goes on with the cached copy. */
   boolean reservesAfterBody() {
-    return (isDistant() || hotUsage.bodiesOftenFetch()) && !isLong() && !hotUsage.hasLongBodies();
+    boolean mayFetch = losses == 0 && hotUsage.bodiesOftenFetch();
+    return (isDistant() || mayFetch) && !isLong() && !hotUsage.hasLongBodies();
   }
 
   /**
@@ -177,7 +194,9 @@ final class Reserver {
     }
     asked = true;
     long start = now();
-    if (!isTooLong()
+    if (losses == 0 && hotUsage.predictChange(id) instanceof Reservation.Terms change) {
+      await(change, change.exclusive(), shared.fetcher.newDeadline());
+    } else if (!isTooLong()
         && hotUsage.predict(id) instanceof Prediction(ObjectSet reads, long nanos)
         && millis(nanos) < Limits.RESERVATION_LIFE_MILLIS) {
       reserveHotReads(reads, nanos, shared.fetcher.newDeadline());
@@ -204,6 +223,8 @@ final class Reserver {
       if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
         tx.onReplacedBy(values);
       }
+    } else if (!hasItsTurn && isPredictedChange()) {
+      release(); // It has changed nothing hot after all.
     } else if (readsUnreserved) {
       asked = true;
       reserveHotReads(
@@ -214,7 +235,7 @@ final class Reserver {
   }
 
   void onCommitted(Tx tx) {
-    hotUsage.onCommitted(tx.writesHotObject(), now() - commitNanos);
+    hotUsage.onCommitted(tx, needs, now() - commitNanos);
   }
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
@@ -222,13 +243,16 @@ final class Reserver {
     if (tx.deferred.readBeyondValues()) {
       hotUsage.onStrayed();
     }
-    boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
+    long lostBefore = tx.conflicts.stream().filter(newer -> contested.contains(newer.id())).count();
     learnFrom(tx);
     losses++;
+    // On a busy page two winners often share an object by chance, but seldom all.
+    boolean lostAgain = lostBefore > 0 && (!races() || lostBefore == tx.conflicts.size());
     // Each further loss would cost it a whole round.
     boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
     boolean reservesAll =
-        losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES) || wastedRound;
+        (!races() && losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES))
+            || wastedRound;
     if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
       read.addAll(tx.readSet.worthReserving(tx.writes.created()));
     }
@@ -340,6 +364,20 @@ final class Reserver {
         && hotUsage.suitsDeferral();
   }
 
+  /** Whether the first attempt holds what it was expected to need for a change. */
+  private boolean isPredictedChange() {
+    return losses == 0 && needs == null && reservation != null && reservation.defers();
+  }
+
+  /** Whether it only reads something contested, and so would hold up the writers of that. */
+  private boolean givesWay() {
+    return contested.pageCount() > 0 && contested.without(written).pageCount() > 0;
+  }
+
+  private boolean races() {
+    return losses < RACE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
+  }
+
   private boolean isHurried() {
     return isDistant() && timesLate < CHANCE_DELAYS && !wasVeryLate;
   }
@@ -356,14 +394,13 @@ final class Reserver {
     return bodyNanos > Bodies.LONG_NANOS;
   }
 
-  /** A body that would hold up the writers of something contested gives way to them. */
   private void reserveNeeds(Deadline deadline) {
-    release();
+    boolean wasPredicted = isPredictedChange();
     long hold = millis(holdNanos);
     // A deferred commit's wait for its number is no part of its hold.
     boolean holdsWhileWaiting = writesHotObject && deferrableReads == null;
     long longest = millis(holdNanos + (holdsWhileWaiting ? hotUsage.commitNanos(true) : 0));
-    boolean givesWay = contested.without(written).pageCount() > 0;
+    boolean givesWay = givesWay();
     double slack = isHurried() ? ROUND_SLACK : (givesWay || isDistant()) ? WAIT_SLACK : SLACK;
     long limit =
         (long) (slack * longest + (SLACK - slack) * millis(bodyNanos))
@@ -375,7 +412,7 @@ final class Reserver {
       read.addAll(deferrableReads);
     }
     boolean slow = isSlow(shared, bodyNanos) || (defers && timesLate > 1);
-    await(
+    needs =
         new Reservation.Terms(
             read.without(written),
             written.toSet(),
@@ -383,9 +420,15 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0),
-        contested.toSet(),
-        deadline);
+            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0);
+    if (wasPredicted
+        && needs.areQuickChange()
+        && reservation != null
+        && reservation.terms().include(needs)) {
+      return;
+    }
+    release();
+    await(needs, contested.toSet(), deadline);
     if (reservation == null) {
       shared.fetcher.refresh(cache, 0, deadline);
     }
