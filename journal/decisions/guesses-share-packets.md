@@ -52,7 +52,7 @@ Against the one quiet run before, latency and CPU are level, and `swarm`'s last 
 ## The bound
 
 Promise 4 takes one request after the body, and a fifth of the reads need another for the deck plan. With reruns that is 1.25. `drift` then misses 0.55 to 0.7 pages that nothing in its cache leads to.
-So **1.6 needs half of those misses foreseen, and all guesses for free.** `swarm`'s 1.3 and its 1.05 waits already pass 2.2.
+So **1.6 needs half of those misses foreseen, and all guesses for free.** `swarm`'s 1.3 and its 1.05 waits already come to more than 2.2.
 
 ## Next
 
