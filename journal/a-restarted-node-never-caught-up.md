@@ -1,5 +1,7 @@
 # A restarted node never caught up
 
+It was later reproduced on real nodes, and [mended for a node that is faster than the load](decisions/catching-up-without-fetching-twice.md).
+
 **Found by** a benchmark on six servers near their capacity. A restarted node did not count until the load had ended, 103 s later.
 
 **How it showed.** I could not repeat that on real nodes: four of them on four saturated cores counted after 20 s. In the simulation, a node whose links carry less than the load never counts.

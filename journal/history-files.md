@@ -1,5 +1,7 @@
 # History files: directories, differences and a shared table
 
+Directories are now [made later and rewritten less](decisions/a-cheaper-checkpoint.md). The rest holds.
+
 ## The problem
 
 One old version among 600 files took 1,404 reads. A node that had missed 2 MB made its peers read 5 to 10 GB, and a new one with 6.9 GB to fetch made its peer read 145 GB. Each value was written to the log, the history and the store.

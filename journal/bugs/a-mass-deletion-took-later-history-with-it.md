@@ -19,7 +19,7 @@ Five runs of seed 61002 with only `small-disks`, on three to five nodes of 0.6.0
 **Why it hid.** The simulation's disks charge nothing for store snapshots. In the torture run the cargo on one node is close to the share, and exceeds it only with some placements.
 
 **Fix.** `ShrinkageWeigher` looks up in the store's indexes, on a history thread, by how much a span's first write of each object shrank it. A deletion shrinks it to nothing. The span's files hold the new values, so files and shrinkage together are at least what it replaced. That counts when spans are joined, and a checkpoint is due at an eighth of the share. A store that is smaller than a quarter of the share is not looked at.
-The first fix weighed only deletions, to save a look-up for each written page. That left the same loss for large values that are overwritten with small ones. Now a larger store pays that look-up, in order of id and off the node's thread.
+The first fix weighed only deletions, to save a look-up for each written page. That left the same loss for large values that are overwritten with small ones. Now a larger store pays that look-up, in order of id and off the node's thread. Its cost has not been measured.
 A report counts no store snapshots while a span that the horizon has passed is still there. The checker is unchanged.
 
 | option | why not |
