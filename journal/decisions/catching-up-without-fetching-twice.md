@@ -59,3 +59,4 @@ I had expected the peers' history reads to be the cause, and they were a lesser 
 - No test shows the last two rules, or the first. `ReplicaGuardsTest` has the other two.
 - The history is fetched as fast as it comes. Pacing it would lower p99, and delay a healthy `status`.
 - The process takes 2 to 6 s to listen, and its merges compete with its copy for the disk.
+- One torture run of 60 s (seed 7001, machine load 90) lost nothing, and **failed**: three updates of one workstation gave up after 4 s of waiting for reservations, during `slow-site`. That was not traced, and no node was catching up by that fault.
