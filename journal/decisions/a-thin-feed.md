@@ -1,13 +1,13 @@
 # A thin feed
 
-This still holds.
+This still holds. [The figures](../measurements/the-commit-path-on-twelve-nodes.md) are in a page of their own.
 
 ## The problem
 
 Every node follows every commit of the cluster, in its core and again in each gateway. That cost about 10 µs a node, which at 120,000 commits a second is more than a thread has.
 A local profile of `peak-b` on six nodes agreed: 8.1% of 800 µs, or 11 µs a node with one gateway. No line was slow. Nearly all of it was cache misses, in tables that mostly answered "nothing".
 
-| part, on four nodes at 4,000 a second | share of the servers' CPU |
+| part, by a local profile of four nodes at 4,000 a second | share of the servers' CPU |
 |---|---|
 | A gateway's look-ups of holders, in three hash tables for each id | 1.6% |
 | The commit's record | 0.7% |

@@ -1,6 +1,6 @@
 # Decisions are asked for by the round, and answered by the feed
 
-This still holds.
+This still holds. [The figures](../measurements/the-commit-path-on-twelve-nodes.md) are in a page of their own.
 
 ## The problem
 
