@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.commands.recovery.TakeOverCommand;
+import dev.keelson.cli.commands.cluster.SwitchOverCommand;
+import dev.keelson.cli.commands.cluster.AddMirrorCommand;
 import static dev.keelson.cli.console.Printable.printable;
 
 import dev.keelson.cli.commands.cluster.AddNodeCommand;
@@ -76,6 +79,9 @@ import picocli.CommandLine.ScopeType;
       AddNodeCommand.class,
       DrainNodeCommand.class,
       SiteCommand.class,
+ AddMirrorCommand.class,
+ SwitchOverCommand.class,
+ TakeOverCommand.class,
       MaintenanceCommand.class,
       ReplaceNodeCommand.class,
       MoveNodesCommand.class,

@@ -35,7 +35,7 @@ class ArchitectureTest {
   private static final String[] LOGIC =
       packages(
           "server.",
-          "flow wire host support replication ledger sequencer history shard gateway outliers core");
+          "flow wire host support replication ledger sequencer history shard gateway outliers mirror core");
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
@@ -64,7 +64,8 @@ class ArchitectureTest {
     "shard, flow wire host support ledger history",
     "gateway, flow wire host support replication ledger sequencer history shard",
     "outliers, wire host support replication ledger",
-    "core, flow wire host support replication ledger sequencer history shard gateway outliers",
+    "mirror, wire host support replication ledger shard",
+    "core, flow wire host support replication ledger sequencer history shard gateway outliers mirror",
     "node, flow wire host core",
   })
   void serverPackagesAreLayered(String part, String below) {

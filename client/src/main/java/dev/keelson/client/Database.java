@@ -153,6 +153,23 @@ public interface Database extends AutoCloseable {
     return edit(file, (value, id) -> {});
   }
 
+  /**
+   * Waits until the second site has this commit and all before it, so that a take-over keeps them.
+   *
+   * @throws CommitLostException if a take-over has lost it
+   * @throws UnavailableException if the second site has not confirmed it within the timeout. The
+   *     commit stands at the main site all the same
+   * @throws IllegalStateException if the database has no second site
+   */
+  void awaitSecondSite(long commit);
+
+  /**
+   * Tells the listener, on a thread of its own, whenever the client finds that a take-over has lost
+   * commits of its own. It is also told of losses that were found before this call. With a cache
+   * file, those include the commits of the program's last run.
+   */
+  void onLostCommits(Consumer<LostCommits> listener);
+
   /** Like {@link #edit(Path)}, and finds out for itself which objects a value refers to. */
   EditingSession edit(Path file, EditingSession.References references);
 

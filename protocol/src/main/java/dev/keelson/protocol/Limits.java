@@ -40,7 +40,7 @@ public final class Limits {
   public static final int COMMIT_MESSAGE_CHARS = SESSION_MESSAGE_CHARS + MESSAGE_CHARS;
 
   /** How far a restore may move the commit numbers on. */
-  public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
+  public static final long HIGHEST_SKIPPED_COMMIT = 1L << 52;
 
   /**
    * A shard whose next page is below this number leaps to a random start at its next allocation. It

@@ -1,5 +1,6 @@
 package dev.keelson.protocol;
 
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.List;
  * @param contended the objects with the most recent conflicts and waits at this gateway
  * @param slow the nodes that the cluster is working around, as far as this node knows
  * @param latencies since the node started
+ * @param members the nodes of the main site
+ * @param mirrors those of the second site
+ * @param mirrorShards where the second site keeps each shard
  */
 public record NodeStatus(
     int node,
@@ -30,7 +34,19 @@ public record NodeStatus(
     List<Slow> slow,
     List<Histogram> latencies,
     Standing standing,
-    Releases releases) {
+    Releases releases,
+    @Since(value = FormatVersion.V0_7, droppable = true) List<Member> mirrors,
+    @Since(value = FormatVersion.V0_7, droppable = true) List<Shard> mirrorShards) {
+  /** With no second site. */
+  public NodeStatus(int node, long identity, int leader, long term, long commitNumber, List<String> waiting, List<Member> members, List<Shard> shards, List<Measure> counters, List<Measure> gauges, List<Contended> contended, List<Slow> slow, List<Histogram> latencies, Standing standing, Releases releases) {
+    this(node, identity, leader, term, commitNumber, waiting, members, shards, counters, gauges, contended, slow, latencies, standing, releases, List.of(), List.of());
+  }
+
+  /** The nodes of both sites. */
+  public List<Member> everyMember() {
+    return Stream.concat(members.stream(), mirrors.stream()).toList();
+  }
+
   /** The release that the node runs, such as "0.5.1". */
   public String release() {
     return releases.node();

@@ -15,10 +15,46 @@ public sealed interface Reply {
    *
    * @param trusted whether the cache's place lies in this database's history. If not, the cache,
    *     open transactions, the incarnation and allocated pages are all void.
-   * @param gateways every node's address
+   * @param gateways the address of every node of the main site
+   * @param mirrors those of the second site, which serve only after a take-over or a switch-over
+   * @param takeOvers the database's, oldest first
+   * @param sharedThrough if a take-over lost the cache's place, the commit up to which the cache is
+   *     still right. Otherwise 0
    */
   @Tag(2)
-  record Welcome(long identity, boolean trusted, List<String> gateways) implements Reply {}
+  record Welcome(
+      long identity,
+      boolean trusted,
+      List<String> gateways,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<TakeOver> takeOvers,
+      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough)
+      implements Reply {
+    public Welcome(long identity, boolean trusted, List<String> gateways) {
+      this(identity, trusted, gateways, List.of(), List.of(), 0);
+    }
+  }
+
+  /**
+   * How far the second site has got.
+   *
+   * @param index the last entry of the log that the gateway has applied
+   * @param mirroredIndex the last that a take-over would keep, or 0 if none could be made now
+   * @param mirroredCommit the same for commits
+   */
+  @Tag(210)
+  @Since(FormatVersion.V0_7)
+  record Mirrored(
+      boolean hasSecondSite,
+      long index,
+      long mirroredIndex,
+      long mirroredCommit,
+      List<TakeOver> takeOvers)
+      implements Reply {}
+
+  @Tag(211)
+  @Since(FormatVersion.V0_7)
+  record Mirror(MirrorState state) implements Reply {}
 
   /** The answer's changes are what was asked for. */
   sealed interface Moved extends Reply {
@@ -289,7 +325,13 @@ public sealed interface Reply {
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)
-  record Members(List<String> gateways) implements Reply {}
+  record Members(
+      List<String> gateways, @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
+      implements Reply {
+    public Members(List<String> gateways) {
+      this(gateways, List.of());
+    }
+  }
 
   /** Sent unasked while a call arrives slowly, which its sender cannot see for itself. */
   @Tag(70)

@@ -353,6 +353,11 @@ public sealed interface Request {
   @Tag(151)
   record Follow() implements Request {}
 
+  /** Asks how far the second site has got. Answered {@link Reply.Mirrored}, after a quorum read. */
+  @Tag(210)
+  @Since(FormatVersion.V0_7)
+  record Mirrored() implements Request {}
+
   /** A request that the gateway passes to the sequencer. Each may safely be sent again. */
   sealed interface Sequenced extends Request
       permits Register,
@@ -610,6 +615,36 @@ public sealed interface Request {
     /** Adds a node, or changes its address or zone and ends its draining. */
     @Tag(32)
     record AddNode(int node, String address, String zone) implements Change {}
+
+    /** Adds a node to the second site, or changes it as {@link AddNode} does. */
+    @Tag(211)
+    @Since(FormatVersion.V0_7)
+    record AddMirror(int node, String address, String zone) implements Change {}
+
+    /** Makes this node's site the main one, with no loss. It is refused as passing until then. */
+    @Tag(212)
+    @Since(FormatVersion.V0_7)
+    record SwitchOver(int node) implements Change {}
+
+    /** A step of a take-over. Each is answered {@link Reply.Mirror}, once it is on disk. */
+    sealed interface OfTakeOver extends Local {}
+
+    @Tag(213)
+    @Since(FormatVersion.V0_7)
+    record DescribeMirror() implements OfTakeOver {}
+
+    /**
+     * Has this node leave the main site for good, and promise the term to one run of a take-over.
+     * It is refused if the node has seen such a term, or hears the main site.
+     */
+    @Tag(214)
+    @Since(FormatVersion.V0_7)
+    record LeaveMainSite(long database, long term) implements OfTakeOver {}
+
+    /** Once a majority has promised the term, has this node end its log at the index, and stand. */
+    @Tag(215)
+    @Since(FormatVersion.V0_7)
+    record TakeOverAt(long database, long term, long index) implements OfTakeOver {}
 
     /** Answered {@link Reply.Identity}. */
     @Tag(116)

@@ -44,6 +44,8 @@ public final class Restore {
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
 
+  private static final long LEAP_RANGE = 1L << 39;
+
   private static final Duration POLL = Duration.ofMillis(100);
 
   /**
@@ -220,7 +222,7 @@ public final class Restore {
    * keeps two restores of one backup apart.
    */
   private void leap(AdminClient admin) {
-    long highest = Limits.HIGHEST_SKIPPED_COMMIT;
+    long highest = highestLeap();
     long lowest = lowestLeap();
     if (admin.database().read(View::commitNumber) < lowest) {
       admin.skipTo(lowest + new SecureRandom().nextLong((highest - lowest) / LEAP_DIVISOR + 1));
@@ -229,7 +231,13 @@ public final class Restore {
 
   private long lowestLeap() {
     return Math.min(
-        contents().header().commitNumber() + SKIPPED_COMMITS, Limits.HIGHEST_SKIPPED_COMMIT);
+        contents().header().commitNumber() + SKIPPED_COMMITS, highestLeap());
+  }
+
+  /** A take-over may have moved the original past the first such range. */
+  private long highestLeap() {
+    long ranges = contents().header().commitNumber() / LEAP_RANGE + 1;
+    return Math.min(ranges * LEAP_RANGE, Limits.HIGHEST_SKIPPED_COMMIT);
   }
 
   /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -247,6 +248,30 @@ public final class AdminClient implements Admin {
    */
   public Reply.OwnLog describe(String address, Runnable onNode) {
     return Caller.expect(ask(address, new Request.Admin.DescribeOwn(), onNode), Reply.OwnLog.class);
+  }
+
+  public void addMirror(int node, String address, String zone) {
+    change(new Request.Admin.AddMirror(node, address, zone));
+  }
+
+  /** Makes this node's site the main one. Its nodes get the votes in the seconds after. */
+  public void switchOver(int node) {
+    change(new Request.Admin.SwitchOver(node));
+  }
+
+  /** Oldest first. */
+  public List<TakeOver> takeOvers() {
+    return call(new Request.Mirrored(), Reply.Mirrored.class).takeOvers();
+  }
+
+  /** It needs no quorum of the main site, and refuses while there is one. */
+  public TakeOverRun takeOver() {
+    return new TakeOverRun(client.session.platform, client.session.dialer, addresses);
+  }
+
+  /** Waits until the second site has all that has been decided. False if there is no such site. */
+  public boolean awaitSecondSite() {
+    return new SecondSiteWait(client.session, client.timeoutNanos).forEverything();
   }
 
   public void addSite(SiteAddress site) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -352,6 +353,17 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     Outcome outcome = inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
     refiller.awaitOwnWork(deadline);
     return outcome;
+  }
+
+  @Override
+  public void awaitSecondSite(long commit) {
+    bodies.checkOutside("awaitSecondSite");
+    new SecondSiteWait(session, timeoutNanos).forCommit(commit);
+  }
+
+  @Override
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    session.onLostCommits(listener);
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class Simulation {
 
   private static final int SEEDS_A_LASTING_WORK = 32;
   private static final int SEEDS_A_TABLE_WORK = 64;
+ private static final int SEEDS_A_SECOND_SITE = 16;
   private static final int LARGE_BALLAST_BYTES = 2 << 20;
   private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
@@ -71,6 +72,8 @@ public final class Simulation {
         LastingWork.run(seed, narrator).forEach(world.trace()::count);
       } else if (seed % SEEDS_A_TABLE_WORK == 1) {
         TableWork.run(seed, narrator).forEach(world.trace()::count);
+      } else if (seed % SEEDS_A_SECOND_SITE == 2) {
+        SiteNemesis.run(seed, narrator).forEach(world.trace()::count);
       }
     } catch (RuntimeException | AssertionError e) {
       failure = e;

@@ -19,7 +19,7 @@ final class AddressBook {
   }
 
   void follow(Topology topology) {
-    for (Topology.Node node : topology.nodes()) {
+    for (Topology.Node node : topology.everyNode()) {
       introduced.remove(node.id(), node.address());
       context.host().locate(node.id(), introduced.getOrDefault(node.id(), node.address()));
     }
@@ -28,6 +28,6 @@ final class AddressBook {
   void introduce(List<Request.Admin.Address> nodes, Topology topology) {
     nodes.forEach(node -> introduced.put(node.node(), node.address()));
     introduced.forEach(context.host()::locate);
-    topology.nodes().forEach(node -> introduced.remove(node.id(), node.address()));
+    topology.everyNode().forEach(node -> introduced.remove(node.id(), node.address()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -50,6 +51,7 @@ final class Gateways implements LedgerView.Listener {
   private final Feed feed;
   private final Shards shards;
   private final LocalAdmin localAdmin;
+  private final Mirroring mirroring;
   private final Supplier<NodeStatus> status;
   private final List<Link> links = new ArrayList<>();
   private final ContentionCounts contention = new ContentionCounts();
@@ -68,8 +70,7 @@ final class Gateways implements LedgerView.Listener {
       QuorumRead quorumRead,
       Feed feed,
       Shards shards,
-      LocalAdmin localAdmin,
-      Supplier<NodeStatus> status) {
+      LocalAdmin localAdmin, Mirroring mirroring, Supplier<NodeStatus> status) {
     this.context = context;
     this.routing = routing;
     this.raft = raft;
@@ -77,6 +78,7 @@ final class Gateways implements LedgerView.Listener {
     this.feed = feed;
     this.shards = shards;
     this.localAdmin = localAdmin;
+ this.mirroring = mirroring;
     this.status = status;
     this.previews = new Previews(context.tuning().retainedLogBytes() / 8);
     for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
@@ -172,8 +174,7 @@ final class Gateways implements LedgerView.Listener {
   /** Tells the leader how busy this node is, which lets it send more workstations here. */
   void offerRoom() {
     Topology topology = feed.ledger().topology();
-    if (raft.leader() != 0
-        && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
+    if (raft.leader() != 0 && !topology.isMirror(context.node()) && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
       List<WriterLoad> writers =
           links.stream().flatMap(link -> link.report.writers().stream()).toList();
       context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers));
@@ -262,6 +263,9 @@ final class Gateways implements LedgerView.Listener {
         case ToCore.Introduce(long call, String admin, Request.Admin.Introduce request) ->
             answer(call, localAdmin.introduce(admin, request));
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
+        case ToCore.AskCut(long call) -> answer(call, mirroring.describeCut());
+        case ToCore.TakeOver(long call, String admin, Request.Admin.OfTakeOver step) ->
+            mirroring.carryOut(admin, step, reply -> answer(call, reply));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.Suspend(long call, String admin, Request.Admin.Suspend request) ->
             answer(call, localAdmin.suspend(admin, request));

@@ -98,7 +98,7 @@ final class LedgerDigests implements LedgerView.Listener {
   private void onOwn(Digest own) {
     computing = false;
     if (raft.voters().contains(context.node())) {
-      feed.members().stream()
+      feed.everyMember().stream()
           .filter(node -> node != context.node())
           .forEach(node -> context.send(node, own));
     }

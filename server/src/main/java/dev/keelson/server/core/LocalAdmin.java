@@ -127,7 +127,7 @@ final class LocalAdmin {
         whole.source(),
         lastCommitOf(whole),
         Stream.of(whole, feed.ledger())
-            .flatMap(ledger -> ledger.topology().nodes().stream())
+            .flatMap(ledger -> ledger.topology().everyNode().stream())
             .map(node -> new Reply.OwnLog.Member(node.id(), node.address()))
             .distinct()
             .toList(),
@@ -214,15 +214,7 @@ final class LocalAdmin {
   }
 
   private Ledger ledgerOfWholeLog() {
-    Ledger whole = feed.ledger().copy();
-    raft.unapplied()
-        .map(Batch.CODEC::decode)
-        .forEach(
-            batch -> {
-              whole.advanceTo(batch.timeMillis());
-              batch.commands().forEach(whole::apply);
-            });
-    return whole;
+    return feed.ledgerAfter(raft.unapplied());
   }
 
   private Reply refusal(String why) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.gateway.Gateway;
@@ -74,6 +75,7 @@ public final class NodeCore implements NodeLogic {
   private final Soundings soundings;
   private final Readmission readmission;
   private final LedgerDigests digests;
+  private final Mirroring mirroring;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private Consumer<Staged> rescue;
@@ -133,8 +135,9 @@ public final class NodeCore implements NodeLogic {
     AddressBook addresses = new AddressBook(context);
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
     proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
-    gateways =
-        new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
+    reachability = new Reachability(context, feed, this::publish);
+    mirroring = new Mirroring(new Mirroring.Parts(context, raft, feed, shards, reader, other -> !reachability.isOverdue(other), addresses::follow));
+    gateways = new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, mirroring, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -178,7 +181,7 @@ public final class NodeCore implements NodeLogic {
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
     homes = new Homes(context, feed);
-    reachability = new Reachability(context, feed, gateways::publish);
+    
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
@@ -200,7 +203,12 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
-      case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
+      case PeerMessage.ToShards toShards -> {
+        if (!mirroring.takes(from, toShards)) {
+          shards.onMessage(from, toShards);
+        }
+      }
+      case PeerMessage.OfMirrors ofMirrors -> mirroring.onMessage(from, ofMirrors);
       case PeerMessage.Here here -> reachability.onHere(from, here);
       case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
       case PeerMessage.LeaseStamp stamp -> {
@@ -245,6 +253,7 @@ public final class NodeCore implements NodeLogic {
     soundings.onLinkDown(node);
     raft.onLinkDown(node);
     reader.onLinkDown(node);
+ mirroring.onLinkDown(node);
     gateways.publish(new ToGateway.LinkDown(node));
     proposals.onLinkDown(node);
   }
@@ -272,6 +281,7 @@ public final class NodeCore implements NodeLogic {
     }
     do {
       shards.step();
+ mirroring.step();
       raft.runWaiters();
       proposals.step();
       quorumRead.step();
@@ -294,32 +304,9 @@ public final class NodeCore implements NodeLogic {
   public NodeStatus status() {
     Ledger ledger = feed.ledger();
     Topology topology = ledger.topology();
-    List<NodeStatus.Member> members =
-        topology.nodes().stream()
-            .map(
-                node ->
-                    new NodeStatus.Member(
-                        node.id(),
-                        node.address(),
-                        node.zone(),
-                        raft.voters().contains(node.id()),
-                        node.draining(),
-                        node.maintenanceLeftAt(ledger.timeMillis())))
-            .toList();
-    List<NodeStatus.Shard> placed = new ArrayList<>();
-    for (Topology.Placement placement : topology.shards()) {
-      Ledger.ShardNotes notes = ledger.shard(placed.size());
-      placed.add(
-          new NodeStatus.Shard(
-              placed.size(),
-              placement.replicas(),
-              placement.joining() != 0 ? placement.joining() : placement.leaving(),
-              notes.nextPage(),
-              notes.bytes(),
-              notes.noGrowth()));
-    }
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
+ gauges.addAll(mirroring.gauges());
     gauges.addAll(shards.history().gauges());
     gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
     gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
@@ -340,8 +327,7 @@ public final class NodeCore implements NodeLogic {
         raft.term(),
         ledger.commitNumber(),
         waiting(),
-        members,
-        placed,
+        membersOf(topology.nodes()), shardsOf(topology.shards()),
         counters,
         gauges,
         gateways.contended(),
@@ -349,12 +335,41 @@ public final class NodeCore implements NodeLogic {
         AgentContext.latencies(agents),
         standing(),
         NodeStatus.Releases.of(
-            ledger.version(), ledger.releases().oldestClient(), gateways.clients()));
+            ledger.version(), ledger.releases().oldestClient(), gateways.clients()), membersOf(topology.mirrorNodes()), shardsOf(topology.mirrorShards()));
+  }
+
+  private List<NodeStatus.Member> membersOf(List<Topology.Node> site) {
+    return site.stream()
+        .map(
+            node ->
+                new NodeStatus.Member(
+                    node.id(),
+                    node.address(),
+                    node.zone(),
+                    raft.voters().contains(node.id()),
+                    node.draining(),
+                    node.maintenanceLeftAt(feed.ledger().timeMillis())))
+        .toList();
+  }
+
+  private List<NodeStatus.Shard> shardsOf(List<Topology.Placement> site) {
+    List<NodeStatus.Shard> placed = new ArrayList<>();
+    for (Topology.Placement placement : site) {
+      Ledger.ShardNotes notes = feed.ledger().shard(placed.size());
+      placed.add(
+          new NodeStatus.Shard(
+              placed.size(),
+              placement.replicas(),
+              placement.joining() != 0 ? placement.joining() : placement.leaving(),
+              notes.nextPage(),
+              notes.bytes(),
+              notes.noGrowth()));
+    }
+    return placed;
   }
 
   @Override
-  public List<Integer> members() {
-    return feed.members();
+  public List<Integer> members() { return feed.everyMember();
   }
 
   @Override
@@ -426,12 +441,15 @@ public final class NodeCore implements NodeLogic {
     return new NodeStatus.Standing(raft.isRejoining(), behind, reachability.unheard());
   }
 
-  private boolean isRevoked(int node) {
+  private void publish(ToGateway message) {
+ gateways.publish(message); }
+
+ private boolean isRevoked(int node) {
     return node != context.node() && feed.ledger().isRevoked(node);
   }
 
   private List<String> waiting() {
-    List<String> waiting = new ArrayList<>();
+    List<String> waiting = new ArrayList<>(mirroring.waiting());
     if (feed.identity() == 0) {
       waiting.add("has an empty disk, and waits for the database from the other nodes");
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
@@ -493,6 +511,7 @@ public final class NodeCore implements NodeLogic {
     localAdmin.tick();
     readmission.tick();
     reachability.tick();
+ mirroring.tick();
     homes.tick(isLeader());
     soundings.tick();
     outliers.tick();

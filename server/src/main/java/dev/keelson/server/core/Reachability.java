@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -36,13 +37,13 @@ final class Reachability {
 
   void tick() {
     if (feed.identity() != 0 && period.isDue(context.now())) {
-      heardMicros.keySet().retainAll(feed.members());
-      feed.members().stream().filter(node -> node != context.node()).forEach(this::greet);
+      heardMicros.keySet().retainAll(feed.everyMember());
+ feed.everyMember().stream().filter(node -> node != context.node()).forEach(this::greet);
     }
   }
 
   void onHere(int from, PeerMessage.Here here) {
-    if (here.identity() == feed.identity() && feed.members().contains(from)) {
+    if (here.identity() == feed.identity() && feed.everyMember().contains(from)) {
       heardMicros.put(from, context.now());
       if (here.hearsYou()) {
         gateways.accept(new ToGateway.Heard(from));
@@ -52,8 +53,8 @@ final class Reachability {
     }
   }
 
-  List<Integer> unheard() {
-    return feed.members().stream()
+  /** Of this node's own site. */
+  List<Integer> unheard() { return feed.ledger().topology().siteOf(context.node()).nodes().stream().map(Topology.Node::id)
         .filter(node -> node != context.node() && !isHeard(node))
         .toList();
   }

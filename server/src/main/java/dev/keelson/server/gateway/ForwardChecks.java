@@ -62,6 +62,8 @@ final class ForwardChecks {
       case Request.Claims(ClaimCall.Broken(ObjectSet among))
           when among != null && among.pageCount() > ClaimCall.Broken.MAX_PAGES ->
           limit("Ask about " + ClaimCall.Broken.MAX_PAGES + " pages at a time");
+      case Admin.AddMirror(int node, String address, String zone) ->
+          check(new Admin.AddNode(node, address, zone));
       case Admin.AddNode(int node, String address, String zone)
           when node < 1 || address.isEmpty() || isLong(address) || isLong(zone) ->
           invalid("A node needs a number from 1, an address and a short zone name");

@@ -410,13 +410,22 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.RevokedNames asked -> listRevoked(session, call, asked);
       case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
-      case Admin.Vouch _, Admin.Introduce _, Admin.Suspend _, Admin.Resume _, Admin.Retire _
+      case Admin.Vouch _, Admin.OfTakeOver _, Admin.Introduce _, Admin.Suspend _, Admin.Resume _, Admin.Retire _
           when doubt.againstSessionOf(session.link.principal()) instanceof String why ->
           sessions.refuse(session, call, Reason.UNAVAILABLE, "This node " + why);
       case Admin.Vouch _ ->
           core.ask(
               asked -> new ToCore.Vouch(asked, session.name),
               reply -> sessions.answer(session, call, reply));
+      case Admin.OfTakeOver step ->
+          core.ask(
+              asked -> new ToCore.TakeOver(asked, session.name, step),
+              reply -> sessions.answer(session, call, reply));
+      case Request.Mirrored _ when session.open ->
+          readIndex.whenPresent(
+              session,
+              Request.Sync.NOW,
+              () -> core.ask(ToCore.AskCut::new, reply -> sessions.answer(session, call, reply)));
       case Admin.DescribeOwn _ ->
           core.ask(ToCore.DescribeOwn::new, reply -> sessions.answer(session, call, reply));
       case Admin.Identify _ ->

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * feed shows that they can no longer be served here.
  */
 final class Openings implements LedgerView.Listener {
+  private static final String AT_SECOND_SITE =
+      "it is a mirror, which serves only after `keelson take-over` or `keelson switch-over`";
+
   private final AgentContext context;
   private final LedgerView feed;
   private final Sessions sessions;
@@ -31,7 +35,7 @@ final class Openings implements LedgerView.Listener {
   private final Revocations revocations;
   private final RevocationDoubt doubt;
   private final ClientReleases releases;
-  private List<String> announcedGateways = List.of();
+  private Reply.Members announced = new Reply.Members(List.of());
   private boolean draining;
 
   Openings(
@@ -52,7 +56,9 @@ final class Openings implements LedgerView.Listener {
   }
 
   void open(Session session, long call, Request.Open request) {
-    if (sessions.all().size() > GatewayLimits.MAX_SESSIONS) {
+    if (isMirror()) {
+      turnAway(session, call, Reason.UNAVAILABLE, AT_SECOND_SITE);
+    } else if (sessions.all().size() > GatewayLimits.MAX_SESSIONS) {
       turnAway(session, call, Reason.OVERLOADED, "This gateway has too many sessions");
     } else if (session.name.length() > Limits.NAME_CHARS) {
       turnAway(
@@ -96,11 +102,13 @@ final class Openings implements LedgerView.Listener {
     if (draining && !wasDraining) {
       sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
     }
-    if (!gateways().equals(announcedGateways)) {
-      announcedGateways = gateways();
+    Reply.Members members = new Reply.Members(gateways(), mirrors());
+    if (!members.equals(announced)) {
+      announced = members;
       for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
-        sessions.tell(session, new Reply.Members(announcedGateways));
-      }
+        sessions.tell(session, members); } }
+    if (isMirror()) {
+      sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
     }
   }
 
@@ -121,6 +129,13 @@ final class Openings implements LedgerView.Listener {
     if (objection(session) instanceof String why) {
       turnAway(session, call, Reason.UNAVAILABLE, why);
       return;
+    } else if (hasSeenTakeOver(request)) {
+      turnAway(
+          session,
+          call,
+          Reason.UNAVAILABLE,
+          "this client has worked at the second site, which has taken over from this node's");
+      return;
     } else if (SiteFeeds.checkCertificate(ledger, session) instanceof Reply.Refused refusal) {
       turnAway(session, call, refusal.reason(), refusal.message());
       return;
@@ -137,13 +152,40 @@ final class Openings implements LedgerView.Listener {
     boolean trusted =
         request.identity() == ledger.identity()
             && ledger.descendsFrom(request.epoch(), request.number());
-    sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways()));
+    sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways(), mirrors(), ledger.takeOvers(), trusted ? 0 : sharedThrough(request)));
+  }
+
+  /** Only a take-over gives a client a commit number that is so far ahead. */
+  private boolean hasSeenTakeOver(Request.Open request) {
+    Ledger ledger = feed.ledger();
+    return request.identity() == ledger.identity()
+        && request.number() > ledger.commitNumber() + TakeOver.FEWEST_SKIPPED / 2;
+  }
+
+  /** A cache that reached a lost commit in an epoch of this history shares that epoch's start. */
+  private long sharedThrough(Request.Open request) {
+    Ledger ledger = feed.ledger();
+    return request.identity() == ledger.identity()
+            && TakeOver.thatLost(request.number(), ledger.takeOvers()) instanceof TakeOver loss
+            && ledger.descendsFrom(request.epoch(), loss.lastKept())
+        ? loss.lastKept()
+        : 0;
+  }
+
+  private boolean isMirror() {
+    return feed.ledger().topology().isMirror(context.node());
+  }
+
+  private List<String> mirrors() {
+    return feed.ledger().topology().mirrorNodes().stream().map(Topology.Node::address).toList();
   }
 
   /** Why this database is not for the session, or null if it is. */
   private @Nullable String objection(Session session) {
     Ledger ledger = feed.ledger();
-    if (ledger.isRestoring() && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
+    if (isMirror()) {
+      return AT_SECOND_SITE;
+    } else if (ledger.isRestoring() && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
       String why =
           ledger.source().isEmpty()
               ? "its database is empty, and waits for a restore or for `keelson open`"

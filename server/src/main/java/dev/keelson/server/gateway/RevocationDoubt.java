@@ -95,7 +95,6 @@ final class RevocationDoubt {
             releases.node(),
             releases.clusterVersion(),
             releases.newestVersion(),
-            releases.oldestClient(),
-            List.of()));
+            releases.oldestClient(), List.of()), isAdmin ? all.mirrors() : List.of(), List.of());
   }
 }

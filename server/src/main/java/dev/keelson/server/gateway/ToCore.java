@@ -31,6 +31,12 @@ public sealed interface ToCore {
   record DescribeOwn(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
+  record AskCut(long call) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record TakeOver(long call, String admin, Request.Admin.OfTakeOver step) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
   record Identify(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */

@@ -1,5 +1,6 @@
 package dev.keelson.server.history;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
@@ -80,7 +81,7 @@ public final class CommitLog {
     return found;
   }
 
-  static long idOf(long number) {
+  public static long idOf(long number) {
     return Ids.firstOf(SHARD) + number;
   }
 
@@ -105,6 +106,11 @@ public final class CommitLog {
   public void onBatch(Batch whole) {
     describe(batch, whole, this::add);
     batch.clear();
+    if (!feed.ledger().takeOvers().isEmpty()
+        && feed.ledger().takeOvers().getLast() instanceof TakeOver last
+        && last.lastKept() == applied) {
+      applied = last.resumedAt(); // There are no records between, so none is missed.
+    }
     onGap();
   }
 

@@ -38,6 +38,9 @@ public enum Gauge implements Metric {
   BASELINES("Named baselines."),
   UNAPPLIED_DECISIONS(
       "Decided commits that this node's replicas have yet to apply, summed over replicas."),
+  MIRROR_READY("1 if the second site has just said that it could take over, and otherwise 0."),
+  MIRRORED_COMMIT("The last commit that the second site is known to have."),
+  MIRROR_LAG_MILLIS("Milliseconds of work, at most, that a take-over would lose now."),
   RESTORING("1 while a restore into this database is unfinished, and otherwise 0."),
   REHEARSAL("1 if this is a restored database that has not been promoted, and otherwise 0."),
   SUSPENDED("1 while `keelson promote` keeps this node from taking commits, and otherwise 0."),

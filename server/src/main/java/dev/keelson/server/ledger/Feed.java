@@ -71,6 +71,19 @@ public final class Feed extends LedgerView implements StateMachine {
         .flatMap(decision -> decision.loggedParts().stream());
   }
 
+  /** A copy of the ledger as it would be after these entries. */
+  public Ledger ledgerAfter(Stream<byte[]> entries) {
+    Ledger later = ledger().copy();
+    entries
+        .map(Batch.CODEC::decode)
+        .forEach(
+            batch -> {
+              later.advanceTo(batch.timeMillis());
+              batch.commands().forEach(later::apply);
+            });
+    return later;
+  }
+
   public int unsettledBatches() {
     return unsettled.size();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
@@ -98,7 +99,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_5) KeptHistory.Image history,
       @Since(FormatVersion.V0_5) List<SiteAddress> sites,
       @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
-      @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal) {
+      @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
+ @Since(FormatVersion.V0_7) List<TakeOver> takeOvers) {
 
     public FormatVersion version() {
       return releases.version();
@@ -125,9 +127,7 @@ public final class Ledger {
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
           List.of(),
-          false,
-          List.of());
-    }
+          false, List.of(), List.of()); }
   }
 
   private final long identity;
@@ -144,6 +144,7 @@ public final class Ledger {
   private final KeptHistory history;
   private Releases releases;
   private List<SiteAddress> sites;
+  private List<TakeOver> takeOvers;
   private Times times;
   private ClientOutcomes clients;
   private Locks locks;
@@ -177,6 +178,7 @@ public final class Ledger {
     droppedByRehearsal.addAll(image.droppedByRehearsal);
     releases = image.releases;
     sites = List.copyOf(image.sites);
+ takeOvers = List.copyOf(image.takeOvers);
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -256,8 +258,7 @@ public final class Ledger {
         history.image(),
         sites,
         rehearsalChangedBaselines,
-        droppedByRehearsal());
-  }
+        droppedByRehearsal(), takeOvers); }
 
   private List<String> revokedAndMarks() {
     List<String> names = new ArrayList<>(revoked);
@@ -292,6 +293,26 @@ public final class Ledger {
   /** The site nodes that have been added and not revoked. */
   public List<SiteAddress> sites() {
     return sites;
+  }
+
+  /** Oldest first. */
+  public List<TakeOver> takeOvers() {
+    return takeOvers;
+  }
+
+  /** That of the last take-over, or 0. */
+  public long era() {
+    return takeOvers.isEmpty() ? 0 : takeOvers.getLast().era();
+  }
+
+  /** The refusal to show a commit that a take-over has lost, or null for any other number. */
+  public Reply.@Nullable Refused checkNotLost(long commit) {
+    return TakeOver.thatLost(commit, takeOvers) instanceof TakeOver loss
+        ? new Reply.Refused(
+            Reply.Reason.TOO_OLD,
+            "Commit %d is not in this database, since a take-over went on from commit %d"
+                .formatted(commit, loss.lastKept()))
+        : null;
   }
 
   public long timeMillis() {
@@ -386,20 +407,19 @@ public final class Ledger {
   }
 
   public boolean isInMaintenance(int node) {
-    return topology.node(node).filter(one -> one.maintenanceLeftAt(timeMillis) > 0).isPresent();
+    return topology.member(node).filter(one -> one.maintenanceLeftAt(timeMillis) > 0).isPresent();
   }
 
   /** Whether it is not expected back: dead, or silent while it is being drained. */
   public boolean isGone(int node, long deadNodeMicros) {
-    boolean isDraining = topology.node(node).map(Topology.Node::draining).orElse(true);
+    boolean isDraining = topology.member(node).map(Topology.Node::draining).orElse(true);
     return isDead(node, isDraining ? 0 : deadNodeMicros);
   }
 
   /** Whether an operator has given it up: it is revoked, or dead and being drained. */
   public boolean isGoneForGood(int node, long deadNodeMicros) {
     return isRevoked(node)
-        || topology
-            .node(node)
+        || topology.member(node)
             .map(member -> member.draining() && isDead(node, deadNodeMicros))
             .orElse(true);
   }
@@ -619,7 +639,7 @@ public final class Ledger {
       }
       case Command.Rearrange rearrange -> {
         topology = rearrange.topology();
-        silent.keySet().removeIf(node -> topology.node(node).isEmpty());
+        silent.keySet().removeIf(node -> topology.member(node).isEmpty());
         while (shards.size() < topology.shards().size()) {
           shards.add(ShardNotes.NEW);
         }
@@ -653,6 +673,14 @@ public final class Ledger {
       }
       case Command.SkipTo skip -> {
         commitNumber = skip.commitNumber();
+        claims.skipTo(commitNumber);
+      }
+      case Command.TakeOver(long era, long millis) -> {
+        long resumedAt = TakeOver.resumeAfter(commitNumber);
+        var takeOver = new TakeOver(era, commitNumber, resumedAt, millis);
+        takeOvers = Stream.concat(takeOvers.stream(), Stream.of(takeOver)).toList();
+        deferred.clear();
+        commitNumber = resumedAt;
         claims.skipTo(commitNumber);
       }
       case Command.Revoke revoke -> {

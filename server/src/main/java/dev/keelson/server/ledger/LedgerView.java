@@ -55,6 +55,20 @@ public class LedgerView {
     return ledger.identity();
   }
 
+  /** The nodes of the second site. */
+  public final List<Integer> mirrors() {
+    Topology topology = ledger.topology();
+    return topology.hasMirrors()
+        ? topology.mirrorNodes().stream().map(Topology.Node::id).toList()
+        : List.of();
+  }
+
+  /** The nodes of both sites. */
+  public final List<Integer> everyMember() {
+    return ledger.topology().everyNode().stream().map(Topology.Node::id).toList();
+  }
+
+  /** The nodes of the main site. */
   public final List<Integer> members() {
     return ledger.topology().nodes().stream().map(Topology.Node::id).toList();
   }

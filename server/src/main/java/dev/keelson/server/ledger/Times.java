@@ -61,6 +61,15 @@ public final class Times {
         .orElse(Long.MIN_VALUE);
   }
 
+  /** The same as {@link #lastMillis}, unless the last commits have no time. */
+  public long lastMillisIfDated() {
+    return epochs.reversed().stream()
+        .filter(epoch -> !epoch.isEmpty())
+        .findFirst()
+        .map(epoch -> epoch.lastMillis == UNDATED ? UNDATED : lastMillis)
+        .orElse(lastMillis);
+  }
+
   /** The last commit when the log's times last went back, or 0. */
   public long setBackAt() {
     return setBackAt;

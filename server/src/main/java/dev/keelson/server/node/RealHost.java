@@ -454,7 +454,7 @@ final class RealHost implements Host, Closeable {
 
   /** Where the cluster knows this node, which the settings of a copy may not say. */
   private String addressIn(NodeStatus status) {
-    return status.members().stream()
+    return status.everyMember().stream()
         .filter(member -> member.node() == status.node())
         .map(NodeStatus.Member::address)
         .findFirst()

@@ -26,7 +26,7 @@ final class FeedRelay {
   private final Map<Key, Parcel> parcels = new LinkedHashMap<>();
 
   /** By group, the last relay. Changing it could let later messages overtake earlier ones. */
-  private final int[] relays = new int[GROUPS];
+  private final int[] relays = new int[GROUPS + 1];
 
   FeedRelay(CoreContext context) {
     this.context = context;
@@ -39,9 +39,9 @@ final class FeedRelay {
     relay.onward().forEach(node -> context.send(node, last));
   }
 
-  /** The message leaves with the next {@link #flush}. */
-  void add(int node, Append append) {
-    Key key = new Key(node % GROUPS, append.previousIndex(), append.entries().size());
+  /** The message leaves with the next {@link #flush}. The second site is a group of its own. */
+  void add(int node, boolean isMirror, Append append) {
+    Key key = new Key(isMirror ? GROUPS : node % GROUPS, append.previousIndex(), append.entries().size());
     parcels.computeIfAbsent(key, _ -> new Parcel(append, new ArrayList<>())).nodes.add(node);
   }
 

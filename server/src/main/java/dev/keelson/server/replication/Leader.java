@@ -54,6 +54,9 @@ final class Leader {
      */
     boolean probing;
 
+    /** Whether it is at the second site. */
+    boolean isMirror;
+
     /** As it last said. While it is, it counts in no majority unless it has re-formed the group. */
     boolean rejoining = true;
 
@@ -130,11 +133,13 @@ final class Leader {
 
   void updateFollowers() {
     Set<Integer> wanted = new TreeSet<>(machine.members());
-    wanted.addAll(log.voters());
+    List<Integer> mirrors = machine.mirrors();
+ wanted.addAll(mirrors);
+ wanted.addAll(log.voters());
     wanted.remove(context.node());
     followers.keySet().retainAll(wanted);
     for (int node : wanted) {
-      followers.computeIfAbsent(node, _ -> newProgress(0));
+      followers.computeIfAbsent(node, _ -> newProgress(0)).isMirror = mirrors.contains(node);
     }
   }
 
@@ -268,7 +273,7 @@ final class Leader {
     List<Integer> silent = new ArrayList<>();
     followers.forEach(
         (node, progress) -> {
-          if (Math.max(progress.heardMicros, startMicros) < since) {
+          if (Math.max(progress.heardMicros, startMicros) < since && !progress.isMirror) {
             silent.add(node);
           }
         });
@@ -346,7 +351,7 @@ final class Leader {
     append = lastAppend != null && append.equals(lastAppend) ? lastAppend : append;
     lastAppend = append;
     if (isRelayed(node, progress, now)) {
-      relay.add(node, append);
+      relay.add(node, progress.isMirror, append);
     } else {
       context.send(node, append);
     }
@@ -357,7 +362,7 @@ final class Leader {
 
   /** Only a learner that is keeping up may relay or be relayed to. */
   private boolean isRelayed(int node, Progress progress, long now) {
-    return followers.size() >= FeedRelay.GROUPS + log.voters().size()
+    return (progress.isMirror || followers.size() >= FeedRelay.GROUPS + log.voters().size())
         && !progress.probing
         && !progress.rejoining
         && progress.heardMicros > now - RELAYED_SILENCE_MICROS

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import java.util.function.IntPredicate;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.host.VoterNote;
@@ -59,6 +60,9 @@ public final class Raft {
    * wrote has 0, and is outdated once a leader has confirmed the voters this many times.
    */
   public static final int FOUNDING_VOTER_CHANGES = 2;
+
+  public static final String SUPERSEDED =
+      "The second site has taken over from this node's site, and this data folder may have commits that it lacks. Keep the folder, and run `keelson lost-commits` on it. To make this node a mirror, start it with an empty folder.";
 
   private static final long AFTER_LINK_DOWN_MICROS = 10_000;
 
@@ -129,6 +133,15 @@ public final class Raft {
 
   /** Whether it has put off its own campaign for another's, since it last heard a leader. */
   private boolean hasGivenWay;
+
+  /** Whether it is a mirror, whose commit index only {@link #commitThrough} raises. */
+  private boolean isHeldBack;
+
+  /** Says whether this node may follow a sender into a later era. */
+  private IntPredicate joinsTakeOver = _ -> false;
+
+  /** Whether a take-over has left this node behind. It then takes part in nothing. */
+  private boolean isSuperseded;
 
   public Raft(CoreContext context, StateMachine machine) {
     this.context = context;
@@ -319,6 +332,49 @@ public final class Raft {
     return true;
   }
 
+  public void joinTakeOversIf(IntPredicate sender) {
+    joinsTakeOver = sender;
+  }
+
+  /** Only for a node whose whole log is committed. Its acknowledgements are held back too. */
+  public void holdBack(boolean holds) {
+    isHeldBack = holds;
+  }
+
+  /** For a node that is held back. */
+  public void commitThrough(long index) {
+    commitIndex = Math.max(commitIndex, Math.min(index, log.lastIndex()));
+  }
+
+  public long commitIndex() {
+    return commitIndex;
+  }
+
+  /** An entry that is not applied yet, or the last that is. */
+  public LogEntry entry(long index) {
+    return log.entry(index);
+  }
+
+  /** Whether this log has an entry of another term there. */
+  public boolean contradicts(long index, long term) {
+    return index >= log.baseIndex() && index <= log.lastIndex() && log.termAt(index) != term;
+  }
+
+  /** Enters a term of a later era. The operator's order vouches for the disk. */
+  public void promise(long term) {
+    observe(term);
+    vouch();
+  }
+
+  /** In the term that a majority has promised, ends the log at an index and names new voters. */
+  public void takeOver(long index, List<Integer> voters) {
+    check(index >= commitIndex, "a take-over keeps all that this node has applied");
+    var change = new LogEntry.Voters(voters, Eras.firstVoterChange(Eras.of(log.term())));
+    log.write(index + 1, List.of(new LogEntry(log.term(), change)));
+    vouch();
+    dropRole();
+  }
+
   /** This node's answer to a quorum read. */
   Present present(long round) {
     boolean established = leading != null && commitIndex >= leading.openingIndex();
@@ -350,6 +406,9 @@ public final class Raft {
         && message.identity() != machine.identity()) {
       foreignNode = from;
       context.count(Counter.FOREIGN_MESSAGES);
+      return;
+    } else if (isSuperseded
+        || (Eras.of(message.term()) != Eras.of(log.term()) && !crossesEras(from, message))) {
       return;
     }
     if (message instanceof Counted counted) {
@@ -455,9 +514,28 @@ public final class Raft {
       boolean awaited = log.voters().contains(context.node()) || following.owes(awaitedIndex);
       long index = following.takeAck(awaited, context.now());
       if (index >= 0) {
-        acknowledge(following.leader(), true, index);
+        acknowledge(following.leader(), true, isHeldBack ? Math.min(index, appliedIndex) : index);
       }
     }
+  }
+
+  /**
+   * Whether to hear a message of another era. A node of the old main site halts before its log is
+   * touched, since that may have the only copies of acknowledged commits (I10).
+   */
+  private boolean crossesEras(int from, ToLog message) {
+    if (message.term() < log.term()) {
+      // Until the take-over is in this log it may yet fail, and the old site be all there is.
+      if (Eras.of(log.lastTerm()) > Eras.of(message.term())) {
+        acknowledge(from, false, commitIndex);
+      }
+      return false;
+    } else if (machine.identity() != 0 && !joinsTakeOver.test(from)) {
+      isSuperseded = true;
+      dropRole();
+      context.host().quarantine(SUPERSEDED);
+    }
+    return !isSuperseded;
   }
 
   /**
@@ -505,7 +583,9 @@ public final class Raft {
       return;
     }
     if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
-      commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
+      if (!isHeldBack) {
+        commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
+      }
       if (log.termAt(commitIndex) == log.term()) {
         backoff.onTermWorks();
       }
@@ -716,8 +796,7 @@ public final class Raft {
    * since its log may be the only one that can win.
    */
   private boolean mayCampaign() {
-    return !isOutdated()
-        && (log.voters().contains(context.node())
+    return !isOutdated() && !isSuperseded && Eras.of(log.lastTerm()) == Eras.of(log.term()) && (log.voters().contains(context.node())
             || log.votersAt(commitIndex).contains(context.node()));
   }
 

@@ -8,8 +8,13 @@ public interface StateMachine {
   /** The database's identity, or 0 before the first snapshot. */
   long identity();
 
-  /** Every node that should follow the log. */
+  /** The nodes of the main site, which all follow the log. */
   List<Integer> members();
+
+  /** Those of the second site. They are sent only what is committed. */
+  default List<Integer> mirrors() {
+    return List.of();
+  }
 
   /**
    * Applies a committed entry, and returns what the log should keep of it for nodes that lag. That

@@ -66,7 +66,9 @@ final class BaselineRules {
       return new Reply.Baselines(List.of(taken));
     } else if (commit > ledger.commitNumber() || ledger.isRestoring() != isOfARestore) {
       return new Refused(Reason.INVALID, "There is no commit " + commit + " to keep");
-    } else if (!kept.keeps(commit)) {
+    } else if (ledger.checkNotLost(commit) instanceof Refused lost) {
+ return lost;
+ } else if (!kept.keeps(commit)) {
       return PinRules.tooOld(kept, commit);
     } else if (kept.baselines().size() >= Limits.BASELINES) {
       return new Refused(

@@ -17,10 +17,12 @@ final class HistoryHandover {
   }
 
   private final Ledger ledger;
+ private final TopologyEditor editor;
   private final long deadMicros;
   private final Reports reports;
 
-  HistoryHandover(Ledger ledger, long deadMicros, Reports reports) {
+  HistoryHandover(Ledger ledger, TopologyEditor editor, long deadMicros, Reports reports) {
+ this.editor = editor;
     this.ledger = ledger;
     this.deadMicros = deadMicros;
     this.reports = reports;
@@ -125,6 +127,6 @@ final class HistoryHandover {
   }
 
   private Placement placement(int shard) {
-    return ledger.topology().shards().get(shard);
+    return editor.placement(shard);
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.server.sequencer;
 
+import java.util.function.Function;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Credentials.Subject;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -45,33 +47,48 @@ final class Membership {
     this.ledger = speculative.ledger();
   }
 
+  /** A node that is a member already stays at its site. */
   Reply addNode(Admin.AddNode add) {
+    return add(add, ledger.topology()::with);
+  }
+
+  Reply addMirror(Admin.AddMirror add) {
+    Topology topology = ledger.topology();
+    if (!ledger.version().includes(FormatVersion.V0_7)) {
+      return new Refused(Reason.INVALID, "A second site needs `keelson upgrade finish` first");
+    } else if (topology.node(add.node()).isPresent()) {
+      return new Refused(Reason.INVALID, "Node " + add.node() + " belongs to the main site");
+    }
+    return add(
+        new Admin.AddNode(add.node(), add.address(), add.zone()),
+        node -> topology.withMirrors(topology.mirrors().with(node)));
+  }
+
+  private Reply add(Admin.AddNode add, Function<Node, Topology> with) {
     if (ledger.isRevoked(add.node())) {
       return new Refused(Reason.INVALID, "Node " + add.node() + " is revoked. Use a new number");
     }
-    if (ledger.topology().nodes().stream()
-        .anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
+    if (ledger.topology().everyNode().stream().anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
       return new Refused(Reason.INVALID, "Another node has the address " + add.address());
     }
     Node node =
         ledger
             .topology()
-            .node(add.node())
-            .map(member -> member.at(add.address(), add.zone()).withDraining(false))
+            .member(add.node()).map(member -> member.at(add.address(), add.zone()).withDraining(false))
             .orElseGet(() -> new Node(add.node(), add.address(), add.zone(), false));
-    editor.rearrange(ledger.topology().with(node));
+    editor.rearrange(with.apply(node));
     return Reply.DONE;
   }
 
   Reply moveNodes(List<Admin.Address> addresses) {
     Topology topology = ledger.topology();
     for (Admin.Address to : addresses) {
-      if (!(topology.node(to.node()).orElse(null) instanceof Node node)) {
+      if (!(topology.member(to.node()).orElse(null) instanceof Node node)) {
         return new Refused(Reason.INVALID, "The cluster has no node " + to.node());
       }
       topology = topology.with(node.at(to.address(), node.zone()));
     }
-    if (topology.nodes().stream().map(Node::address).distinct().count() < topology.nodes().size()) {
+    if (topology.everyNode().stream().map(Node::address).distinct().count() < topology.everyNode().size()) {
       return new Refused(
           Reason.INVALID, "Two nodes would have one address. Give the new addresses of both");
     }
@@ -81,12 +98,11 @@ final class Membership {
 
   Reply drainNode(int id) {
     Topology topology = ledger.topology();
-    Node node = topology.node(id).orElse(null);
+    Node node = topology.member(id).orElse(null);
     if (node == null) {
       return Reply.DONE; // An empty node may leave before the first answer reaches the operator.
     }
-    if (topology.nodes().stream()
-            .filter(other -> other.id() != id && !other.draining() && !ledger.isRevoked(other.id()))
+    if (!topology.isMirror(id) && topology.nodes().stream() .filter(other -> other.id() != id && !other.draining() && !ledger.isRevoked(other.id()))
             .count()
         < topology.fewestCopies()) {
       return new Refused(
@@ -101,7 +117,7 @@ final class Membership {
 
   /** A node that is already away may always be waited for, since that takes nothing more away. */
   Reply setMaintenance(int id, long millis) {
-    Node node = ledger.topology().node(id).orElse(null);
+    Node node = ledger.topology().member(id).orElse(null);
     IntPredicate stays = other -> !ledger.isInMaintenance(other);
     if (node == null || node.draining() || ledger.isRevoked(id)) {
       return new Refused(
@@ -132,8 +148,7 @@ final class Membership {
    * is down or behind may have lost its disk, and only a majority could refill that.
    */
   Reply revoke(String name) {
-    int node =
-        ledger.topology().nodes().stream()
+    int node = ledger.topology().everyNode().stream()
             .map(Node::id)
             .filter(id -> Subject.ofNode(id).name().equals(name) && !ledger.isRevoked(id))
             .findAny()
@@ -202,10 +217,8 @@ final class Membership {
   }
 
   void dropDrainedNodes() {
-    for (Node node : ledger.topology().nodes()) {
-      if (node.draining()
-          && !log.voters().contains(node.id())
-          && ledger.topology().shards().stream().noneMatch(shard -> shard.isOn(node.id()))) {
+    for (Node node : ledger.topology().everyNode()) {
+      if (node.draining() && !log.voters().contains(node.id()) && !holdsAnything(node.id())) {
         editor.rearrange(ledger.topology().without(node.id()));
         nodes.forget(node.id());
         if (context.usesTls()) {
@@ -213,5 +226,11 @@ final class Membership {
         }
       }
     }
+  }
+
+  /** A second site that is drained altogether has nowhere to move its mirrors, and needs none. */
+  private boolean holdsAnything(int node) {
+    Topology site = ledger.topology().siteOf(node);
+    return site.stayingNodes() > 0 && site.shards().stream().anyMatch(shard -> shard.isOn(node));
   }
 }

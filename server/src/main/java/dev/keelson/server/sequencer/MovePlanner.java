@@ -27,21 +27,40 @@ final class MovePlanner {
     BALANCING
   }
 
+  /** While nothing else changes, a search for moves waits this long for each shard that it visits. */
+  private static final long REST_MICROS_PER_SHARD = 5_000;
+
+  private final SequencerContext context;
   private final Ledger ledger;
   private final TopologyEditor editor;
   private final NodeReports nodes;
   private final ReplicaMoves moves;
 
-  MovePlanner(Ledger ledger, TopologyEditor editor, NodeReports nodes, ReplicaMoves moves) {
+  /** When it next looks for a replica to move, on the monotonic clock. */
+  private long nextSearchMicros = Long.MIN_VALUE;
+
+  MovePlanner(SequencerContext context, Ledger ledger, TopologyEditor editor, NodeReports nodes, ReplicaMoves moves) {
+    this.context = context;
     this.ledger = ledger;
     this.editor = editor;
     this.nodes = nodes;
     this.moves = moves;
   }
 
-  /** Starts the most urgent move that a node can take. Returns whether any is called for. */
-  boolean startMove() {
-    return Stream.of(Purpose.values()).anyMatch(this::startMove);
+  void searchSoon() {
+    nextSearchMicros = Long.MIN_VALUE;
+  }
+
+  /** Starts the most urgent move that a node can take. Returns whether a search was due. */
+  boolean searchIfDue() {
+    if (context.now() < nextSearchMicros) {
+      return false;
+    }
+    nextSearchMicros = context.now() + REST_MICROS_PER_SHARD * editor.shardCount();
+    if (Stream.of(Purpose.values()).anyMatch(this::startMove)) {
+      searchSoon();
+    }
+    return true;
   }
 
   /** Starts one move, to a node that can take another. Returns whether any is called for. */
@@ -54,12 +73,12 @@ final class MovePlanner {
                   case RETURNING -> !nodes.staleCopiesOf(node).isEmpty();
                   case BALANCING -> nodes.knowsItsReplicas(node);
                 };
-    if (ledger.topology().nodes().stream().noneMatch(node -> mayTake.test(node.id()))) {
+    if (editor.topology().nodes().stream().noneMatch(node -> mayTake.test(node.id()))) {
       return false;
     }
-    ReplicaLayout layout = new ReplicaLayout(ledger.topology(), mayTake);
+    ReplicaLayout layout = new ReplicaLayout(editor.topology(), mayTake);
     Int2IntOpenHashMap joins = new Int2IntOpenHashMap();
-    ledger.topology().shards().forEach(placement -> joins.addTo(placement.joining(), 1));
+    editor.topology().shards().forEach(placement -> joins.addTo(placement.joining(), 1));
     Set<Integer> relieved = nodesThatAre(Placement::leaving);
     // A full node gives up one replica at a time, since that may be enough.
     IntPredicate needsRelief =
@@ -191,6 +210,6 @@ final class MovePlanner {
   }
 
   private Set<Integer> nodesThatAre(Function<Placement, Integer> role) {
-    return ledger.topology().shards().stream().map(role).collect(Collectors.toSet());
+    return editor.topology().shards().stream().map(role).collect(Collectors.toSet());
   }
 }

@@ -18,7 +18,7 @@ import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** What each node last reported to this leader, and whether it is silent or lost. */
+/** What each node of one site last reported to this leader, and whether it is silent or lost. */
 final class NodeReports {
   private record Heard(
       Report report,
@@ -105,15 +105,13 @@ final class NodeReports {
 
   /** Logs who has fallen silent or is back. Returns whether any node's condition has changed. */
   boolean review() {
-    ledger.topology().nodes().forEach(node -> heard.putIfAbsent(node.id(), unheard()));
-    ledger.topology().nodes().forEach(node -> noteSilence(node.id()));
-    waitingBytes =
-        heard.values().stream()
-            .mapToLong(last -> last.report.waitingBytes())
+    editor.topology().nodes().forEach(node -> heard.putIfAbsent(node.id(), unheard()));
+    editor.topology().nodes().forEach(node -> noteSilence(node.id()));
+    waitingBytes = editor.topology().nodes().stream().mapToLong(node -> Objects.requireNonNull(heard.get(node.id())).report.waitingBytes())
             .min()
             .orElse(Long.MAX_VALUE);
     List<Condition> before = conditions;
-    conditions = ledger.topology().nodes().stream().map(node -> conditionOf(node.id())).toList();
+    conditions = editor.topology().nodes().stream().map(node -> conditionOf(node.id())).toList();
     return !conditions.equals(before);
   }
 
@@ -236,7 +234,7 @@ final class NodeReports {
   }
 
   boolean isDraining(int node) {
-    return ledger.topology().node(node).map(Node::draining).orElse(true);
+    return editor.topology().node(node).map(Node::draining).orElse(true);
   }
 
   /** Earlier leaders' wait counts too, once this one has given the node time to report. */

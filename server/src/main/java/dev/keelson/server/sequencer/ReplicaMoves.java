@@ -111,7 +111,7 @@ final class ReplicaMoves {
   /** A cluster that has grown from one or two nodes may be drained back to them. */
   private void dropSurplusReplica(int shard) {
     List<Integer> replicas = editor.placement(shard).replicas();
-    if (replicas.size() > ledger.topology().copies()) {
+    if (replicas.size() > editor.topology().copies()) {
       List<Integer> unready =
           replicas.stream()
               .filter(node -> nodes.report(node, shard).noneMatch(ReplicaReport::ready))

@@ -63,6 +63,7 @@ final class Sequencer {
     this.log = log;
     this.clock = clock;
     this.speculative = new SpeculativeState(context, log, start, clock);
+ TakeOverRules.complete(context, start.group().term(), speculative);
     this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, log, speculative);
     this.deferred =
@@ -119,7 +120,8 @@ final class Sequencer {
         placer.onStarted(from, started);
         history.onStarted(from);
       }
-      case PeerMessage.Pins pins -> history.onPins(from, pins);
+      case PeerMessage.CutForSequencer(PeerMessage.Cut cut) -> placer.switchOver().onCut(cut);
+ case PeerMessage.Pins pins -> history.onPins(from, pins);
       case PeerMessage.HistoryReport report -> history.onReport(from, report);
       case PeerMessage.Running running -> upgrades.onRunning(from, running);
       case PeerMessage.Report report -> {
@@ -180,6 +182,9 @@ final class Sequencer {
         speculative.backlogBytes() > SequencerLimits.MAX_BACKLOG_BYTES
             ? busy()
             : Validator.objection(request, speculative);
+    if (objection == null) {
+      objection = placer.switchOver().objection();
+    }
     if (objection == null) {
       objection = deferred.objection(request);
     }
@@ -393,7 +398,9 @@ final class Sequencer {
               : Reply.DONE;
       case Admin.Allocate(int pages) -> placer.pages().allocate(new Request.Allocate(0, pages));
       case Admin.AddNode add -> placer.membership().addNode(add);
-      case Admin.SetMaintenance(int node, long millis) ->
+      case Admin.AddMirror add -> placer.membership().addMirror(add);
+ case Admin.SwitchOver(int node) -> placer.switchOver().request(node);
+ case Admin.SetMaintenance(int node, long millis) ->
           placer.membership().setMaintenance(node, millis);
       case Admin.MoveNodes move -> placer.membership().moveNodes(move.nodes());
       case Admin.DrainNode drain -> placer.membership().drainNode(drain.node());

@@ -55,7 +55,7 @@ final class Upgrades {
     Ledger ledger = speculative.ledger();
     Map<Integer, ReleaseNumber> releases = new TreeMap<>();
     boolean alike = true;
-    for (Topology.Node node : ledger.topology().nodes()) {
+    for (Topology.Node node : ledger.topology().everyNode()) {
       PeerMessage.Running report = reports.get(node.id());
       long silentMicros = context.now() - heardMicros.getOrDefault(node.id(), startMicros);
       if (ledger.isRevoked(node.id())) {

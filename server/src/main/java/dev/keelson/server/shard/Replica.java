@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.server.wire.Topology;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Ids;
@@ -146,6 +147,9 @@ final class Replica {
   private boolean borrowed;
   private boolean repairing;
 
+  /** The newest version that came from a peer. Only a checkpoint makes such a one durable. */
+  private long borrowedThrough;
+
   /** The memory for the repair of the first decision, while that makes progress. */
   private Credits.@Nullable Claim room;
 
@@ -205,9 +209,24 @@ final class Replica {
 
   /** Whether it, or a move of its shard, waits until what it has applied is stored. */
   boolean needsCheckpoint() {
-    long changedAt = feed.ledger().topology().shards().get(shard).changedAt();
+    Topology topology = feed.ledger().topology();
+    long changedAt = topology.siteOf(context.node()).shards().get(shard).changedAt();
     return state == State.SAVING
+        || (checkpointed < borrowedThrough && topology.isMirror(context.node()) && isUpToDate())
         || (isReady() && checkpointed < changedAt && applied() >= changedAt);
+  }
+
+  /** Whether this node's disk alone gives the shard as of the last decision. */
+  boolean isSelfContained() {
+    return checkpointed >= borrowedThrough && isUpToDate();
+  }
+
+  private boolean isUpToDate() {
+    return state != State.COPYING
+        && queue.isEmpty()
+        && replayThrough == NONE
+        && applied() >= readableFrom
+        && isWholeAt(applied());
   }
 
   /** Whether it lacks writes that its disk has no room for. */
@@ -674,6 +693,7 @@ final class Replica {
   }
 
   private void addBorrowed(Version version) {
+ borrowedThrough = Math.max(borrowedThrough, version.number());
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistorySources;
@@ -50,6 +51,18 @@ public final class ShardReader implements HistorySources {
   private static final long AT_HAND_MICROS = 1_000;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** A second request across the link between the sites would only fill that. */
+  private static final long OTHER_SITE_HEDGE_MICROS = 2_000_000;
+
+  /** Says where a mirror node copies a shard from, so that it crosses the link once. */
+  public interface MirrorSources {
+    /** Whether another node of this site has the shard whole. */
+    boolean isAtThisSite(int shard);
+
+    /** Whether it is this node's turn to get the shard from the main site. */
+    boolean feeds(int shard);
+  }
+
   private final AgentContext context;
   private final LedgerView feed;
   private final Set<Operation> operations = new LinkedHashSet<>();
@@ -57,6 +70,9 @@ public final class ShardReader implements HistorySources {
   private final Hedging hedging = new Hedging(LONGEST_HEDGE_MICROS);
   private long nextHedgeMicros = NEVER;
   private int rotation;
+
+  /** Null unless this node is at the second site. */
+  private @Nullable MirrorSources mirror;
 
   public ShardReader(AgentContext context, LedgerView feed) {
     this.context = context;
@@ -104,11 +120,11 @@ public final class ShardReader implements HistorySources {
     Ledger ledger = feed.ledger();
     long deadMicros = context.tuning().deadNodeMicros();
     if (shard == CommitLog.SHARD) {
-      return feed.members().stream().filter(node -> ledger.isDead(node, deadMicros)).toList();
+      return feed.everyMember().stream().filter(node -> ledger.isDead(node, deadMicros)).toList();
     } else if (!ledger.topology().hasShard(shard)) {
       return List.of();
     }
-    Topology.Placement now = ledger.topology().shards().get(shard);
+    Topology.Placement now = ledger.topology().siteOf(context.node()).shards().get(shard);
     return now.formerReplicas().isEmpty()
         ? List.of()
         : Stream.concat(now.replicas().stream(), now.donors().stream())
@@ -118,8 +134,7 @@ public final class ShardReader implements HistorySources {
 
   @Override
   public boolean isOneLeaving(int shard) {
-    Topology topology = feed.ledger().topology();
-    return topology.hasShard(shard)
+    Topology topology = feed.ledger().topology().siteOf(context.node()); return topology.hasShard(shard)
         ? !topology.shards().get(shard).formerReplicas().isEmpty()
         : topology.stayingNodes() < topology.nodes().size();
   }
@@ -133,6 +148,15 @@ public final class ShardReader implements HistorySources {
   void readFromOthers(int shard, Query query, long bytes, Consumer<ReadResult> then) {
     long likely = Math.max(likelyBytes(query, 0), Math.min(bytes, UNCREDITED_VALUE_BYTES));
     start(shard, query, PeerMessage.Read.ANY_SIZE, likely, List.of(context.node()), then);
+  }
+
+  public void setMirrorSources(@Nullable MirrorSources sources) {
+    mirror = sources;
+  }
+
+  /** Whether to copy a shard now, and not wait for another mirror to get it first. */
+  boolean mayCopy(int shard) {
+    return mirror == null || mirror.isAtThisSite(shard) || mirror.feeds(shard);
   }
 
   public void onLinkDown(int node) {
@@ -161,10 +185,15 @@ public final class ShardReader implements HistorySources {
       long likelyBytes,
       List<Integer> unasked,
       Consumer<ReadResult> then) {
-    List<Integer> nodes = holders(shard, query);
+    Topology topology = feed.ledger().topology();
+    List<Integer> nodes = holders(topology, shard, query);
+    if (mirror != null && topology.hasMirrors()) {
+      if (query instanceof PeerMessage.RangeAt && mirror.isAtThisSite(shard)) {
+        nodes.clear();
+      }
+      nodes.addAll(0, holders(topology.mirrors(), shard, query));
+    }
     nodes.removeAll(unasked);
-    long now = context.now();
-    nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
@@ -177,11 +206,14 @@ public final class ShardReader implements HistorySources {
     return node == context.node() ? 0 : now < suspectedUntil.get(node) ? 2 : 1;
   }
 
-  private List<Integer> holders(int shard, Query query) {
-    Topology.Placement placement =
-        shard == CommitLog.SHARD ? null : feed.ledger().topology().shards().get(shard);
+  /** Those of one site, the best first. */
+  private List<Integer> holders(Topology site, int shard, Query query) {
+    Topology.Placement placement = shard == CommitLog.SHARD ? null : site.shards().get(shard);
     List<Integer> nodes =
-        new ArrayList<>(placement == null ? feed.members() : placement.replicas());
+        new ArrayList<>(
+            placement == null
+                ? site.nodes().stream().map(Topology.Node::id).toList()
+                : placement.replicas());
     Collections.rotate(nodes, rotation++);
     if (placement != null) {
       nodes.addAll(placement.formerReplicas());
@@ -189,6 +221,8 @@ public final class ShardReader implements HistorySources {
         nodes.removeAll(placement.donors()); // The replicas have checkpointed all their writes.
       }
     }
+    long now = context.now();
+    nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
     return nodes;
   }
 
@@ -275,6 +309,9 @@ public final class ShardReader implements HistorySources {
     }
 
     private long patienceMicros() {
+      if (mirror != null && !feed.ledger().topology().isMirror(awaited)) {
+        return OTHER_SITE_HEDGE_MICROS;
+      }
       return transferMicros > LARGE_TRANSFER_MICROS
           ? Math.max(LONGEST_HEDGE_MICROS, hedging.patientDelayMicros()) + 2 * transferMicros
           : hedging.patientDelayMicros() + transferMicros;

@@ -65,6 +65,7 @@ public enum Counter implements Metric {
   VERSIONS_REPAIRED(
       "Versions of objects that were fetched from peers because their staged writes were "
           + "missing."),
+  MIRROR_BYTES_FETCHED("Bytes of new values that this mirror node has fetched from the main site."),
   VERSIONS_COPIED("Versions of objects that were copied from other replicas."),
   PAGES_REPAIRED("Damaged pages that were fetched anew from another replica."),
   LEDGER_CHECKS("Comparisons in which this node's ledger agreed with a majority's."),

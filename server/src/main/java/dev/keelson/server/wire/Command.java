@@ -1,5 +1,6 @@
 package dev.keelson.server.wire;
 
+import static dev.keelson.protocol.FormatVersion.V0_7;
 import static dev.keelson.protocol.FormatVersion.V0_5;
 import static dev.keelson.protocol.FormatVersion.V0_6;
 
@@ -147,6 +148,14 @@ public sealed interface Command {
   /** Leaves the commit and claim numbers up to this one unused. No commit shares its batch. */
   @Tag(42)
   record SkipTo(long commitNumber) implements Command {}
+
+  /**
+   * The second site goes on without the main one, from a far later commit number. Deferred commits
+   * are dropped, since it lacks their values. No commit shares its batch.
+   */
+  @Tag(210)
+  @Since(V0_7)
+  record TakeOver(long era, long millis) implements Command {}
 
   /** Takes a claim, in place of its holder's with the same name. */
   @Tag(60)

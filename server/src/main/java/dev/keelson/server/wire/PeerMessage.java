@@ -1,5 +1,6 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
@@ -395,6 +396,36 @@ public sealed interface PeerMessage {
       return new Running(identity, ReleaseNumber.CURRENT, FormatVersion.NEWEST.folderFormat());
     }
   }
+
+  /** For the second site. */
+  sealed interface OfMirrors extends PeerMessage {
+    long identity();
+  }
+
+  /**
+   * A mirror node's word to the others of its site, and to the leader.
+   *
+   * @param fetches whether it can get values from the main site, as far as it knows
+   */
+  @Tag(210)
+  @Since(FormatVersion.V0_7)
+  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches)
+      implements OfMirrors {}
+
+  /**
+   * The leader's word on the <em>cut</em>: the last entry that most mirrors of every shard hold.
+   *
+   * @param isReady whether they have just said so. If not, the cut is the last that is known
+   */
+  @Tag(211)
+  @Since(FormatVersion.V0_7)
+  record Cut(long identity, long index, long commit, long logMillis, boolean isReady)
+      implements OfMirrors {}
+
+  /** The leader's own copy of a {@link Cut}. */
+  @Tag(212)
+  @Since(FormatVersion.V0_7)
+  record CutForSequencer(Cut cut) implements ToSequencer {}
 
   /** A checksum of a voter's ledger, after the first batch with this time on the log's clock. */
   @Tag(111)

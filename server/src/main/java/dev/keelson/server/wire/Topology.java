@@ -14,8 +14,21 @@ import java.util.stream.Stream;
  *
  * @param replication as stored: the copies that the database was founded with, negated if the
  *     operator asked for that many. Read it through {@link #copies} and {@link #fewestCopies}.
+ * @param mirrorNodes the second site. They are not among {@code nodes}, so whatever counts or
+ *     chooses nodes keeps to the main site
+ * @param mirrorShards where the second site keeps each shard. Empty if it has no nodes
  */
-public record Topology(List<Node> nodes, List<Placement> shards, int replication) {
+public record Topology(
+    List<Node> nodes,
+    List<Placement> shards,
+    int replication,
+    @Since(FormatVersion.V0_7) List<Node> mirrorNodes,
+    @Since(FormatVersion.V0_7) List<Placement> mirrorShards) {
+  /** With no second site. */
+  public Topology(List<Node> nodes, List<Placement> shards, int replication) {
+    this(nodes, shards, replication, List.of(), List.of());
+  }
+
   /** The fewest copies with which a shard goes on after the loss of one. */
   public static final int USUAL_COPIES = 3;
 
@@ -123,7 +136,7 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
 
   /** This topology, with no more copies however many nodes are added. */
   public Topology withFixedCopies() {
-    return new Topology(nodes, shards, -fewestCopies());
+    return new Topology(nodes, shards, -fewestCopies(), mirrorNodes, mirrorShards);
   }
 
   /** How many nodes are not being drained. */
@@ -150,9 +163,11 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
     return shard >= 0 && shard < shards.size();
   }
 
-  /** Whether the node keeps a copy of the shard. */
+  /** Whether the node keeps a copy of the shard, at either site. */
   public boolean places(int shard, int node) {
-    return hasShard(shard) && shards.get(shard).isOn(node);
+    return hasShard(shard)
+        && (shards.get(shard).isOn(node)
+            || (shard < mirrorShards.size() && mirrorShards.get(shard).isOn(node)));
   }
 
   /** This topology with a shard placed anew, or opened if it is the next. */
@@ -163,7 +178,7 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
     } else {
       changed.set(shard, placement);
     }
-    return new Topology(nodes, changed, replication);
+    return new Topology(nodes, changed, replication, mirrorNodes, mirrorShards);
   }
 
   /** This topology, in which nothing that was staged so far on that node's shards can commit. */
@@ -180,19 +195,70 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
                     old.changedAt,
                     old.donors)
                 : old);
-    return new Topology(nodes, changed, replication);
+    return new Topology(nodes, changed, replication, mirrorNodes, mirrorShards);
   }
 
-  /** This topology with a node added or changed. */
+  /** This topology with a node changed, or added to the main site. */
   public Topology with(Node node) {
+    if (isMirror(node.id)) {
+      return withMirrors(mirrors().with(node));
+    }
     List<Node> changed = new ArrayList<>(without(node.id).nodes);
     changed.add(node);
     changed.sort(Comparator.comparingInt(Node::id));
-    return new Topology(changed, shards, replication);
+    return new Topology(changed, shards, replication, mirrorNodes, mirrorShards);
   }
 
   public Topology without(int node) {
+    return isMirror(node)
+        ? withMirrors(mirrors().without(node))
+        : new Topology(
+            nodes.stream().filter(other -> other.id != node).toList(), shards, replication, mirrorNodes, mirrorShards);
+  }
+
+  public boolean hasMirrors() {
+    return !mirrorNodes.isEmpty();
+  }
+
+  public boolean isMirror(int node) {
+    return hasMirrors() && mirrorNodes.stream().anyMatch(mirror -> mirror.id == node);
+  }
+
+  /** The nodes of both sites. */
+  public List<Node> everyNode() {
+    return hasMirrors() ? Stream.concat(nodes.stream(), mirrorNodes.stream()).toList() : nodes;
+  }
+
+  /** A node of either site. */
+  public Optional<Node> member(int id) {
+    return everyNode().stream().filter(node -> node.id == id).findFirst();
+  }
+
+  /** The second site by itself. It keeps as many copies as the main one, if it has the nodes. */
+  public Topology mirrors() {
+    long staying = mirrorNodes.stream().filter(node -> !node.draining).count();
+    return new Topology(mirrorNodes, mirrorShards, -Math.clamp(staying, 1, Math.max(1, copies())));
+  }
+
+  public Topology withMirrors(Topology site) {
     return new Topology(
-        nodes.stream().filter(other -> other.id != node).toList(), shards, replication);
+        nodes, shards, replication, site.nodes, site.nodes.isEmpty() ? List.of() : site.shards);
+  }
+
+  /** The topology in which this node's site is the one that {@code nodes} and {@code shards} show. */
+  public Topology siteOf(int node) {
+    return isMirror(node) ? mirrors() : this;
+  }
+
+  /** The sites in each other's roles. Nothing that was staged so far can commit. */
+  public Topology swapped(long commitNumber) {
+    List<Placement> promoted = new ArrayList<>();
+    for (Placement mirror : mirrorShards) {
+      int version = Math.max(mirror.version, shards.get(promoted.size()).version) + 1;
+      promoted.add(
+          new Placement(
+              version, mirror.replicas, mirror.joining, mirror.leaving, commitNumber, mirror.donors));
+    }
+    return new Topology(mirrorNodes, promoted, replication, nodes, shards);
   }
 }

@@ -87,7 +87,7 @@ final class MembershipChanges {
    */
   int enrol(@Nullable NodeLocation location, Health.@Nullable Member outgoing) throws IOException {
     if (location != null && local == null) {
-      return enrolAt(location, outgoing == null ? "" : outgoing.zone());
+      return enrolAt(location, outgoing == null ? "" : outgoing.zone(), outgoing != null && outgoing.mirror());
     } else if (location == null && local != null) {
       int node =
           UnfinishedChange.resume(local, outgoing == null ? 0 : outgoing.node(), revokedNodes());
@@ -99,7 +99,15 @@ final class MembershipChanges {
         "Give both --cluster and the new node's address, or neither for the local cluster.");
   }
 
-  private int enrolAt(NodeLocation location, String usualZone) throws IOException {
+  /** Makes a node of the second site, and returns its number. */
+  int enrolMirror(NodeLocation location) throws IOException {
+    if (local != null) {
+      throw new CommandException("The local cluster has no second site. Give --cluster.");
+    }
+    return enrolAt(location, "", true);
+  }
+
+  private int enrolAt(NodeLocation location, String usualZone, boolean isMirror) throws IOException {
     Health health = health();
     Optional<Health.Member> already =
         health.nodes().stream().filter(one -> location.isAt(one.address())).findFirst();
@@ -108,8 +116,13 @@ final class MembershipChanges {
         location.zone().isEmpty()
             ? already.map(Health.Member::zone).orElse(usualZone)
             : location.zone();
-    try (Admin admin = Admin.connect(cluster)) {
-      admin.addNode(node, already.map(Health.Member::address).orElse(location.address()), zone);
+    String address = already.map(Health.Member::address).orElse(location.address());
+    try (AdminClient admin = AdminClient.connect(cluster)) {
+      if (isMirror) {
+        admin.addMirror(node, address, zone);
+      } else {
+        admin.addNode(node, address, zone);
+      }
     }
     out.printf("Node %d at %s is a member.%n", node, location.address());
     if (already.filter(Health.Member::up).isEmpty()) {
@@ -172,6 +185,19 @@ final class MembershipChanges {
   /** Waits until the node runs and counts in its groups. */
   void awaitUp(int node) {
     await(now -> now.node(node).filter(one -> one.up() && one.waiting().isEmpty()).isPresent());
+  }
+
+  /** Waits until the second site could take over, and shows how it stands. */
+  void awaitMirrored() {
+    Health health =
+        await(
+            now ->
+                now.activity().isEmpty()
+                    && now.node(now.leader())
+                        .filter(one -> one.measures().getOrDefault("mirror_ready", 0L) == 1)
+                        .isPresent());
+    out.println();
+    StatusCommand.print(health, out);
   }
 
   /** Waits until the node has left the cluster, and then shuts it out. */
@@ -239,7 +265,7 @@ final class MembershipChanges {
       return false;
     }
     IntSummaryStatistics replicas =
-        health.nodes().stream().mapToInt(Health.Member::replicas).summaryStatistics();
+        health.nodes().stream().filter(one -> !one.mirror()).mapToInt(Health.Member::replicas).summaryStatistics();
     return (health.settled() && replicas.getMax() - replicas.getMin() <= 1)
         || System.nanoTime() - lastMoveNanos > QUIET.toNanos();
   }

@@ -141,7 +141,7 @@ public final class StatusCommand extends Subcommand {
               member.address(),
               member.zone().isEmpty() ? "-" : member.zone(),
               member.up() ? member.release() : "-",
-              member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
+              roleOf(member, health),
               showsShards ? String.valueOf(member.replicas()) : "-",
               member.condition()
                   + (member.draining() ? ", draining" : "")
@@ -150,8 +150,27 @@ public final class StatusCommand extends Subcommand {
                       : "")));
     }
     TextTable.print(rows, out);
-    printHistory(health, out);
+    printSecondSite(health, out);
+ printHistory(health, out);
     print(health.releases(), out);
+  }
+
+  private static String roleOf(Health.Member member, Health health) {
+    if (member.node() == health.leader()) {
+      return "leader";
+    }
+    return member.voter() ? "voter" : member.mirror() ? "mirror" : "learner";
+  }
+
+  private static void printSecondSite(Health health, PrintWriter out) {
+    health.node(health.leader()).stream()
+        .map(Health.Member::measures)
+        .filter(figures -> figures.getOrDefault("mirror_ready", 0L) == 1)
+        .forEach(
+            figures ->
+                out.printf(
+                    "%nThe second site has commit %d, and is %d ms behind.%n",
+                    figures.get("mirrored_commit"), figures.get("mirror_lag_millis")));
   }
 
   private static void printHistory(Health health, PrintWriter out) {

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.protocol.Version;
+import java.util.ArrayDeque;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
@@ -93,6 +95,9 @@ public final class Cache {
   private volatile long through;
 
   private volatile boolean isVoid;
+
+  /** The last commit that this history shares with that of the pages that it is restored from. */
+  private long sharedThrough = Long.MAX_VALUE;
 
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
@@ -261,14 +266,42 @@ public final class Cache {
 
   /** Empties this cache, and returns another in its place. */
   public Cache replace() {
+    return replace(0);
+  }
+
+  /**
+   * Like {@link #replace()}, for a history that is this one's up to a commit. The new cache takes
+   * over the versions up to there, unverified (I6), and the rest of the cache file.
+   */
+  public Cache replace(long shared) {
     isVoid = true;
+    ArrayDeque<Page> kept = new ArrayDeque<>(shared == 0 ? List.of() : pages.byRecency());
+    Unloaded pending = unloaded.take();
     clear();
     Cache next = new Cache(budget, pullPolicy.isForced);
     next.watched.addAll(watched);
     if (picture.isKept()) {
       next.picture.keepFrom(0);
     }
+    if (shared != 0) {
+      next.sharedThrough = Math.min(shared, pending.isLoading() ? sharedThrough : shared);
+      next.unloaded.takeOver(pending);
+      while (kept.poll() instanceof Page page) {
+        next.restore(page.id, page.verified(), page.known(), 0, Heads.versionsOf(page));
+      }
+    }
     return next;
+  }
+
+  /** Adds a page of the cache file or of the last cache, without what a take-over has lost of it. */
+  public void restore(long id, long verified, long known, long lost, List<Version> versions) {
+    long later = 0;
+    for (Version version : versions) {
+      later |= version.number() > sharedThrough ? Ids.bit(version.id()) : 0;
+    }
+    if (later == 0 || (known & ~later) != 0) {
+      updates.restore(id, Math.min(verified, sharedThrough), known & ~later, lost | later, versions);
+    }
   }
 
   /** Watches these slots of a page, in place of any others. */

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import java.util.ArrayList;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.util.Arrays;
@@ -37,5 +38,20 @@ final class Heads {
       }
     }
     return found;
+  }
+
+  /** The opposite of {@link #of}. */
+  static List<Version> versionsOf(Page page) {
+    List<Version> versions = new ArrayList<>();
+    for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+      long id = Ids.of(page.id, Long.numberOfTrailingZeros(rest));
+      Copy head = page.head(Ids.slot(id));
+      if (head.value() instanceof byte[] value) {
+        versions.add(Version.value(id, head.number(), value));
+      } else if (head.number() != 0) {
+        versions.add(Version.mark(id, head.number(), !head.exists()));
+      }
+    }
+    return versions;
   }
 }

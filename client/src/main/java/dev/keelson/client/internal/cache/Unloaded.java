@@ -55,4 +55,17 @@ public final class Unloaded {
     pages = new PageMasks();
     loader = null;
   }
+
+  /** Ends here, and returns what was left for another cache to {@link #takeOver}. */
+  Unloaded take() {
+    Unloaded left = new Unloaded();
+    left.takeOver(this);
+    return left;
+  }
+
+  void takeOver(Unloaded other) {
+    pages = other.pages;
+    loader = other.loader;
+    other.end();
+  }
 }

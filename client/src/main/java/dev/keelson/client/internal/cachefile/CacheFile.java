@@ -371,7 +371,7 @@ public final class CacheFile implements Session.Participant {
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     long[] ids = log.pageIds();
     Cache cache = saving;
-    cache.unloaded.begin(ids, some -> loadNow(cache, some));
+    cache.unloaded.begin(ids, some -> loadNow(session.cache(), some));
     hadPages = ids.length > 0;
     boolean isSmall = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
     long[] rest = isSmall ? loadUntil(atOnce, cache, ids) : ids;
@@ -427,7 +427,7 @@ public final class CacheFile implements Session.Participant {
 
   private static void restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
     if (cache.unloaded.take(id) && saved != null) {
-      cache.updates.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
+      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
       cache.store.trim();
     }
   }

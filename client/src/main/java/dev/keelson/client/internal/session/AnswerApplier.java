@@ -29,7 +29,8 @@ final class AnswerApplier {
   private final UsageMeter usage;
   private final Counters counters;
   private final List<Session.Participant> participants;
-  private volatile Cache cache;
+  final LossNotices losses;
+ private volatile Cache cache;
   private volatile long movedAtNanos;
 
   AnswerApplier(
@@ -59,6 +60,7 @@ final class AnswerApplier {
     this.counters = counters;
     this.participants = participants;
     this.cache = cache;
+ losses = new LossNotices(platform);
   }
 
   Cache cache() {
@@ -145,8 +147,10 @@ final class AnswerApplier {
     if (!failover.accept(from, welcome, changes.through(), cache.identity() == 0)) {
       return;
     }
-    if (cache.identity() != 0 && !(welcome.trusted() && welcome.identity() == cache.identity())) {
-      cache = cache.replace();
+    boolean isOwn = welcome.identity() == cache.identity();
+    boolean hasLostCommits = isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
+    if (cache.identity() != 0 && (hasLostCommits || !(isOwn && welcome.trusted()))) {
+      cache = cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }
     if (cache.identity() == 0) {
       cache.moveTo(welcome.identity(), changes.epoch(), changes.through());

@@ -66,6 +66,7 @@ final class Failover {
   private final Standby.Factory standbys;
   private final ParallelDials dials;
   private final SiteFinder sites;
+ private final SecondSiteProbe secondSite;
   private @Nullable Standby standby;
   private boolean usesSites = true;
 
@@ -108,6 +109,7 @@ final class Failover {
     standbys = new Standby.Factory(dialer, guard, liveness, this::considerMoving);
     dials = new ParallelDials(standbys, gateways, options);
     sites = new SiteFinder(dialer, guard, roundTrips, this::onSiteFound);
+ secondSite = new SecondSiteProbe(dialer, guard, gateways, handshake, this::onSecondSiteServing);
   }
 
   void neverUseSite() {
@@ -164,9 +166,9 @@ final class Failover {
         gateways.turnTo(from.address); // Asking again while they run saves a round trip.
         dials.reset(); // An earlier dial that took over would cost one.
       }
-      drop(from, objection, false);
-      return false;
-    } else if (gateways.prefersAnother(from.address, welcome.gateways())) {
+      drop(from, objection, false); return false; }
+    gateways.setMirrors(welcome.mirrors());
+    if (gateways.prefersAnother(from.address, welcome.gateways())) {
       drop(from, "it was only asked for the other nodes", false);
       return false;
     }
@@ -176,6 +178,7 @@ final class Failover {
   /** The cache has taken in the welcome that was accepted. */
   void onOpened(Connection from, Reply.Welcome welcome) {
     from.open = true;
+ secondSite.stop();
     dials.reset();
     denial = null;
     strangers.clear();
@@ -200,7 +203,8 @@ final class Failover {
         && gateways.takesReferral(redirect.isUrgent())) {
       prepareToMove(redirect.address(), Motive.REFERRED);
     } else if (reply instanceof Reply.Members members && from.open) {
-      learn(from, members.gateways());
+      gateways.setMirrors(members.mirrors());
+ learn(from, members.gateways());
     }
     considerMoving();
   }
@@ -243,6 +247,9 @@ final class Failover {
   /** Judges the connection. Returns it if it has lasted through the tick, and otherwise null. */
   @Nullable Connection tick() {
     Connection current = guard.current();
+    if (current == null || !current.open) {
+      secondSite.tick();
+    }
     if (current == null) {
       if (platform.nanoTime() - connectDueNanos > Ticker.OVERDUE_NANOS) {
         connect();
@@ -310,6 +317,7 @@ final class Failover {
     handshake.closeProbes();
     dials.reset();
     sites.endSearch();
+ secondSite.stop();
     if (guard.current() instanceof Connection current) {
       drop(current, "the client was closed", false);
     }
@@ -351,6 +359,19 @@ final class Failover {
       if (current != null) {
         drop(current, "it was left for " + address, false);
       }
+    }
+  }
+
+  private void onSecondSiteServing(String address, Reply.Welcome welcome) {
+    if (!guard.isOpen() && handshake.isOwn(welcome)) {
+      closeStandby();
+      dials.reset();
+      gateways.setMirrors(welcome.mirrors());
+      gateways.onOtherSiteServing(address, welcome.gateways());
+      if (guard.current() instanceof Connection current) {
+        drop(current, "it was left for the second site", false);
+      }
+      connect();
     }
   }
 

@@ -71,6 +71,10 @@ final class Handshake {
     calls.flushLater();
   }
 
+  boolean isOwn(Reply.Welcome welcome) {
+    return welcome.identity() == cache.get().identity();
+  }
+
   /** Why the client may not take this session, or null if it may. */
   @Nullable String objection(String address, Reply.Welcome welcome, long through) {
     return identities.objection(

@@ -20,6 +20,11 @@ final class KnownGateways {
   private List<String> order = new ArrayList<>();
   private int next;
 
+  /** The second site's nodes, which are not tried in turn even if they were given. */
+  private List<String> mirrors = List.of();
+
+  private int nextMirror;
+
   // Since the last session: connections that ended, those that were denied, and long pauses.
   private int failures;
   private int denials;
@@ -53,6 +58,26 @@ final class KnownGateways {
   String next() {
     next %= order.size();
     return order.get(next++);
+  }
+
+  /** One of the second site, in turn; or null if there is none. */
+  @Nullable String nextMirror() {
+    return mirrors.isEmpty() ? null : mirrors.get(Math.floorMod(nextMirror++, mirrors.size()));
+  }
+
+  /** Takes effect with the next list of gateways. */
+  void setMirrors(List<String> addresses) {
+    if (!addresses.equals(mirrors)) {
+      mirrors = addresses;
+      nextMirror = (int) platform.randomLong();
+    }
+  }
+
+  /** The sites have changed roles, and this address has offered a session. */
+  void onOtherSiteServing(String address, List<String> learned) {
+    failures = 0;
+    arrange(learned, null);
+    turnTo(address);
   }
 
   /** The next in turn that is none of these, or null if there is no other. */
@@ -122,11 +147,11 @@ final class KnownGateways {
   private void arrange(List<String> learned, @Nullable String last) {
     List<String> shuffled = new ArrayList<>();
     for (String address : Stream.concat(given.stream(), learned.stream()).distinct().toList()) {
-      if (!address.equals(last)) {
+      if (!address.equals(last) && !mirrors.contains(address)) {
         shuffled.add(Math.floorMod(platform.randomLong(), shuffled.size() + 1), address);
       }
     }
-    if (last != null) {
+    if (last != null && !mirrors.contains(last)) {
       shuffled.add(last);
     }
     order = shuffled;

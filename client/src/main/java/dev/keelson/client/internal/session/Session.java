@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.session;
 
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -154,6 +155,12 @@ public final class Session {
   public void addParticipant(Participant participant) {
     try (var held = lock()) {
       participants.add(participant);
+    }
+  }
+
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    try (var held = lock()) {
+      answers.losses.addListener(listener);
     }
   }
 

@@ -95,6 +95,8 @@ public final class Fetches {
           session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
     } else if (feed.ledger().isHalfRestoredAt(request.snapshot())) {
       sessions.answer(session, call, LogReads.BEFORE_RESTORE);
+    } else if (feed.ledger().checkNotLost(request.snapshot()) instanceof Reply.Refused lost) {
+      sessions.answer(session, call, lost);
     } else if (request.guess() && credits.holdsUpOthersThan(session)) {
       sessions.answer(session, call, NO_ROOM_FOR_GUESS);
     } else if (!CacheChecks.isCheck(request)) {
@@ -111,6 +113,8 @@ public final class Fetches {
           session, call, Reason.INVALID, "The scan names an object or a commit that cannot exist");
     } else if (feed.ledger().isHalfRestoredAt(request.snapshot())) {
       sessions.answer(session, call, LogReads.BEFORE_RESTORE);
+    } else if (feed.ledger().checkNotLost(request.snapshot()) instanceof Reply.Refused lost) {
+      sessions.answer(session, call, lost);
     } else if (!feed.ledger().topology().hasShard(shard)) {
       sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
     } else {

@@ -1,5 +1,8 @@
 package dev.keelson.server.gateway.read;
 
+import org.jspecify.annotations.Nullable;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -84,6 +87,8 @@ public final class LogReads {
       case Request.Log(long after, int most) when after >= 0 && most > 0 -> {
         if (after >= newest) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
+        } else if (takeOverAt(after + 1) instanceof TakeOver skip) {
+          sessions.answer(session, call, recordOf(skip, skip.resumedAt()));
         } else {
           // Another node may be further on than this gateway, whose answers move the cache.
           int count = Math.clamp(newest - after, 1, Math.min(most, Limits.LOG_COMMITS));
@@ -96,6 +101,8 @@ public final class LogReads {
         long[] wanted = Arrays.stream(numbers).takeWhile(number -> number > horizon).toArray();
         if (wanted.length == 0) {
           sessions.answer(session, call, TOO_OLD);
+        } else if (takeOverAt(wanted[0]) instanceof TakeOver skip) {
+          sessions.answer(session, call, recordOf(skip, wanted[0]));
         } else {
           long needed = Arrays.stream(wanted).max().orElseThrow();
           list(session, call, CommitLog.SHARD, new PeerMessage.CommitsAt(needed, wanted));
@@ -141,6 +148,20 @@ public final class LogReads {
           sessions.refuse(
               session, call, Reason.INVALID, "The call names a commit that cannot exist");
     }
+  }
+
+  /** The take-over that skipped this number, or went on from it; or null. */
+  private @Nullable TakeOver takeOverAt(long number) {
+    return feed.ledger().takeOvers().stream()
+        .filter(one -> one.lastKept() < number && number <= one.resumedAt())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** No node stores it. The nodes' own answers end before such a number. */
+  private Reply recordOf(TakeOver takeOver, long number) {
+    byte[] record = CommitRecord.CODEC.at(feed.ledger().version()).encode(takeOver.record());
+    return new Reply.Scanned(List.of(Version.value(CommitLog.idOf(number), number, record)), 0);
   }
 
   private boolean isValid(Request.VersionsAt request, long newest) {

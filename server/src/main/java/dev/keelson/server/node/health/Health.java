@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  *     nodes, copies or zones ever to be.
  * @param database its identity in hexadecimal, or empty if no node that answered has joined one
  * @param leader the sequencer's leader, or 0 if none answered
+ * @param nodes those of the main site, and then any mirrors. Only the former count for {@code settled}
  * @param problems in plain words, what keeps it from being healthy
  * @param activity in plain words, the changes under way that need nobody's help
  */
@@ -69,6 +70,7 @@ public record Health(
    * @param waiting what it is waiting for
    * @param slow why the cluster works around it, in one word, or empty
    * @param latencies its histograms, by name
+ * @param mirror whether it is at the second site
    */
   public record Member(
       int node,
@@ -83,8 +85,8 @@ public record Health(
       List<String> waiting,
       String slow,
       Map<String, Long> measures,
-      Map<String, List<Long>> latencies) {
-    /** Down, waiting, stopping, slow with the reason, or up. */
+      Map<String, List<Long>> latencies, boolean mirror) {
+ /** Down, waiting, stopping, slow with the reason, or up. */
     @JsonProperty
     public String condition() {
       if (!up || !waiting.isEmpty()) {
@@ -272,6 +274,14 @@ public record Health(
       problems.addFirst(
           "A node of the database that this one replaced runs, refuses to retire, and may take commits. Stop it for good. The voters' logs have its address.");
     }
+    List<String> activity = activity(nodes, view.shards());
+    if (!view.mirrors().isEmpty()) {
+      problems.addAll(SecondSite.problems(view));
+      List<Member> mirrors = new ArrayList<>();
+      view.mirrors().forEach(member -> mirrors.add(examine(member, view, answers, problems)));
+      activity.addAll(activity(mirrors, view.mirrorShards()));
+      nodes.addAll(mirrors);
+    }
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state =
         !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
@@ -286,8 +296,7 @@ public record Health(
         nodes,
         view.shards(),
         problems,
-        activity(nodes, view.shards()),
-        UpgradeProgress.of(
+        activity, UpgradeProgress.of(
             view,
             statuses(answers)
                 .filter(one -> one.identity() == view.identity())
@@ -386,7 +395,9 @@ public record Health(
           "Node %d is in maintenance. Its replicas are rebuilt elsewhere unless it is back in %d min."
               .formatted(id, maintenanceMinutes));
     }
-    int replicas = (int) view.shards().stream().filter(one -> one.replicas().contains(id)).count();
+    boolean isMirror = view.mirrors().contains(member);
+    List<NodeStatus.Shard> placed = isMirror ? view.mirrorShards() : view.shards();
+    int replicas = (int) placed.stream().filter(one -> one.replicas().contains(id)).count();
     return new Member(
         id,
         member.address(),
@@ -399,9 +410,7 @@ public record Health(
         own != null,
         waiting,
         slow.map(NodeStatus.Slow::reason).orElse(""),
-        measures,
-        latencies);
-  }
+        measures, latencies, isMirror); }
 
   private static String elsewhere(int node, NodeStatus view, List<PollAnswer> answers) {
     for (PollAnswer answer : answers) {
@@ -415,7 +424,7 @@ public record Health(
     return "";
   }
 
-  private static long measure(NodeStatus status, String name) {
+  static long measure(NodeStatus status, String name) {
     return status.gauges().stream()
         .filter(gauge -> gauge.name().equals(name))
         .mapToLong(NodeStatus.Measure::value)

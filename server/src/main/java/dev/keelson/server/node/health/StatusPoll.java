@@ -29,7 +29,7 @@ public final class StatusPoll {
     List<PollAnswer> answers = new ArrayList<>(askAll(known.stream(), ask));
     List<String> members =
         Health.newestView(answers).stream()
-            .flatMap(view -> view.members().stream())
+            .flatMap(view -> view.everyMember().stream())
             .map(NodeStatus.Member::address)
             .toList();
     answers.addAll(askAll(members.stream().filter(known::add), ask));

@@ -1,0 +1,122 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.protocol.MirrorState;
+import dev.keelson.protocol.MirrorState.Role;
+import dev.keelson.protocol.Request.Admin.Address;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes' answers say of a take-over. */
+public sealed interface TakeOverPlan {
+  /** The nodes that answer are the main site, after this many take-overs. */
+  record AlreadyMain(long takeOvers) implements TakeOverPlan {}
+
+  /** It cannot be made now. */
+  record Objection(String why) implements TakeOverPlan {}
+
+  /** It can be made with these nodes. */
+  sealed interface Possible extends TakeOverPlan {
+    List<MirrorState> nodes();
+  }
+
+  /** An earlier run has chosen where the log ends, and only an election is missing. */
+  record Begun(List<MirrorState> nodes) implements Possible {}
+
+  /**
+   * The site can go on from what one node holds.
+   *
+   * @param seenCommit the last commit that the site has heard of
+   * @param quietMillis for how long it has not heard the main site
+   */
+  record Ready(List<MirrorState> nodes, MirrorState candidate, long seenCommit, long quietMillis)
+      implements Possible {}
+
+  /** The answer of the most advanced node of the site that would take over, if any has answered. */
+  static Optional<MirrorState> speakerAmong(Collection<MirrorState> answers) {
+    long era = answers.stream().mapToLong(MirrorState::era).max().orElse(0);
+    return answers.stream()
+        .filter(one -> one.era() == era && one.role() != Role.EMPTY && one.role() != Role.MAIN)
+        .max(Comparator.comparing(MirrorState::role).thenComparing(byLog()));
+  }
+
+  /** Judges the answers of both sites. */
+  static TakeOverPlan of(Collection<MirrorState> answers) {
+    List<MirrorState> joined = answers.stream().filter(one -> one.role() != Role.EMPTY).toList();
+    if (joined.isEmpty()) {
+      return new Objection("No node that holds a database answers.");
+    } else if (joined.stream().map(MirrorState::database).distinct().count() > 1) {
+      return new Objection("The nodes that answer belong to different databases.");
+    }
+    if (!(speakerAmong(joined).orElse(null) instanceof MirrorState speaker)) {
+      return new AlreadyMain(joined.stream().mapToLong(MirrorState::era).max().orElseThrow());
+    }
+    List<MirrorState> site = among(joined, speaker.site(), speaker.era());
+    if (speaker.role() != Role.TAKING_OVER) {
+      if (2 * among(joined, speaker.voters(), speaker.era()).size() > speaker.voters().size()
+          || site.stream().anyMatch(MirrorState::mainSiteAnswers)) {
+        return new Objection(
+            "A quorum of the main site answers. Use `keelson switch-over`, which loses nothing, or"
+                + " stop the main site's nodes first.");
+      } else if (site.stream().anyMatch(one -> one.quietMillis() < MirrorState.QUIET_MILLIS)) {
+        return new Objection("The second site has only just started, or heard the main site.");
+      }
+    }
+    return ofSite(site);
+  }
+
+  /** The same for nodes of one site that have left the main one. */
+  static TakeOverPlan ofSite(List<MirrorState> site) {
+    if (!(speakerAmong(site).orElse(null) instanceof MirrorState speaker)) {
+      return new Objection("No node of the second site takes part.");
+    } else if (2 * site.size() <= speaker.site().size()) {
+      return new Objection(
+          "Only %d of the second site's %d nodes can take part, which is no majority. Start more."
+              .formatted(site.size(), speaker.site().size()));
+    } else if (speaker.role() == Role.TAKING_OVER) {
+      return new Begun(site);
+    }
+    MirrorState candidate = speaker;
+    for (int shard = 0; shard < speaker.shards().size(); shard++) {
+      List<Integer> copies = speaker.shards().get(shard).nodes();
+      if (2 * site.stream().filter(one -> copies.contains(one.node())).count() <= copies.size()) {
+        return new Objection(
+            "Most of nodes %s must take part, since they have shard %d.".formatted(copies, shard));
+      }
+      if (!(furthestWith(shard, site) instanceof MirrorState holder)) {
+        return new Objection(
+            ("No mirror has all of shard %d, since they were still copying it. Bring the main site"
+                    + " back, or restore a backup, or run `keelson salvage` on the nodes' folders.")
+                .formatted(shard));
+      }
+      candidate = byLog().compare(holder, candidate) < 0 ? holder : candidate;
+    }
+    long end = candidate.held().index();
+    // Only a node that was cut off from the others of its site can have gone further.
+    List<MirrorState> within = site.stream().filter(one -> one.appliedIndex() <= end).toList();
+    return within.size() < site.size()
+        ? ofSite(within)
+        : new Ready(
+            site,
+            candidate,
+            site.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
+            site.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow());
+  }
+
+  private static @Nullable MirrorState furthestWith(int shard, List<MirrorState> site) {
+    return site.stream().filter(one -> one.held().has(shard)).max(byLog()).orElse(null);
+  }
+
+  private static List<MirrorState> among(List<MirrorState> all, List<Address> nodes, long era) {
+    return all.stream()
+        .filter(one -> one.era() == era && nodes.stream().anyMatch(node -> node.node() == one.node()))
+        .toList();
+  }
+
+  private static Comparator<MirrorState> byLog() {
+    return Comparator.<MirrorState>comparingLong(one -> one.held().term())
+        .thenComparingLong(one -> one.held().index());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.internal.session.NodeCall;
+import dev.keelson.client.internal.session.Dialer;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.internal.TakeOverPlan.Objection;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.MirrorState;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request.Admin;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One run of a take-over, from an operator's machine. It may stop at any point, and be run again. */
+public final class TakeOverRun {
+  /** Destroyed machines say nothing, and every workstation waits meanwhile. */
+  private static final long PATIENCE_NANOS = 2_000_000_000;
+
+  /** Long enough for the nodes to notice that the main site has fallen silent. */
+  private static final long SETTLING_NANOS = 5_000_000_000L;
+
+  private static final long PAUSE_NANOS = 200_000_000;
+
+  private final Platform platform;
+  private final Dialer dialer;
+  private final List<String> given;
+
+  /** By node, where it has answered. */
+  private final Map<Integer, String> addresses = new TreeMap<>();
+
+  /** By address, why it did not in the last round. */
+  private final Map<String, Reply.Refused> refusals = new TreeMap<>();
+
+  TakeOverRun(Platform platform, Dialer dialer, List<String> given) {
+    this.platform = platform;
+    this.dialer = dialer;
+    this.given = given;
+  }
+
+  /** Asks both sites what a take-over would do. It changes nothing. */
+  public TakeOverPlan plan() {
+    long endNanos = platform.nanoTime() + SETTLING_NANOS;
+    while (true) {
+      refusals.clear();
+      Map<Integer, MirrorState> answers = ask(given, new Admin.DescribeMirror());
+      if (TakeOverPlan.speakerAmong(answers.values()).orElse(null) instanceof MirrorState speaker) {
+        List<String> others =
+            Stream.concat(speaker.site().stream(), speaker.voters().stream())
+                .filter(node -> !answers.containsKey(node.node()))
+                .map(Admin.Address::address)
+                .filter(address -> !address.isEmpty() && !given.contains(address))
+                .distinct()
+                .toList();
+        // A stranger may have taken a lost node's address.
+        ask(others, new Admin.DescribeMirror()).values().stream()
+            .filter(one -> one.database() == speaker.database())
+            .forEach(one -> answers.put(one.node(), one));
+      } else if (answers.isEmpty()) {
+        refusals.values().stream()
+            .filter(refusal -> refusal.reason() == Reply.Reason.DENIED)
+            .findAny()
+            .ifPresent(
+                denial -> {
+                  throw new AccessDeniedException(denial.message());
+                });
+      }
+      TakeOverPlan plan = TakeOverPlan.of(answers.values());
+      if (!(plan instanceof Objection objection)) {
+        return plan;
+      } else if (platform.nanoTime() - endNanos > 0) {
+        return answers.isEmpty() ? withRefusals(objection.why()) : objection;
+      }
+      platform.newSignal().await(platform.nanoTime() + PAUSE_NANOS);
+    }
+  }
+
+  /**
+   * Has the nodes leave the main site for good, and then take over from what they hold by then.
+   * Returns that plan, or why the take-over is unfinished.
+   */
+  public TakeOverPlan carryOut(TakeOverPlan.Possible plan) {
+    refusals.clear();
+    long database = plan.nodes().getFirst().database();
+    long term = plan.nodes().stream().mapToLong(MirrorState::nextTerm).max().orElseThrow();
+    Map<Integer, MirrorState> promised =
+        ask(addressesOf(plan.nodes()), new Admin.LeaveMainSite(database, term));
+    TakeOverPlan last = TakeOverPlan.ofSite(List.copyOf(promised.values()));
+    if (last instanceof TakeOverPlan.Ready ready) {
+      var order = new Admin.TakeOverAt(database, term, ready.candidate().held().index());
+      if (ask(addressesOf(List.of(ready.candidate())), order).isEmpty()) {
+        return withRefusals("The node that was to lead has not confirmed.");
+      }
+    }
+    return last instanceof Objection objection ? withRefusals(objection.why()) : last;
+  }
+
+  /** Where these nodes have answered. */
+  public List<String> addressesOf(List<MirrorState> nodes) {
+    return nodes.stream().map(one -> Objects.requireNonNull(addresses.get(one.node()))).toList();
+  }
+
+  private Objection withRefusals(String why) {
+    return new Objection(
+        refusals.values().stream().map(one -> " " + one.message() + ".").reduce(why, String::concat));
+  }
+
+  private Map<Integer, MirrorState> ask(List<String> nodes, Admin.OfTakeOver step) {
+    List<NodeCall> calls =
+        nodes.stream()
+            .map(address -> dialer.call(address, step, PATIENCE_NANOS))
+            .toList();
+    Map<Integer, MirrorState> answers = new TreeMap<>();
+    try {
+      for (NodeCall call : calls) {
+        if (call.reply() instanceof Reply.Mirror(MirrorState state)) {
+          answers.put(state.node(), state);
+          addresses.put(state.node(), call.address);
+        } else if (call.reply() instanceof Reply.Refused refusal) {
+          refusals.put(call.address, refusal);
+        }
+      }
+      return answers;
+    } finally {
+      calls.forEach(NodeCall::close);
+    }
+  }
+}

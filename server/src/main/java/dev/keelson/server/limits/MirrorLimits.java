@@ -1,0 +1,27 @@
+package dev.keelson.server.limits;
+
+
+/** The pace and the patience of the second site. No answer depends on them. */
+public final class MirrorLimits {
+  /** How long a mirror gathers what it lacks of a shard, before it asks the main site. */
+  public static final long FETCH_PERIOD_MICROS = 30_000;
+
+  /** A mirror node that has no news still reports this often. */
+  public static final long IDLE_REPORT_MICROS = 200_000;
+
+  /** How often at most a mirror node reports to the leader, and the leader announces the cut. */
+  public static final long LEADER_REPORT_MICROS = 40_000;
+
+  /** A mirror node's report counts for this long. */
+  public static final long FRESH_MICROS = 1_500_000;
+
+  /** The others wait this long for a silent mirror, before they apply what only they hold. */
+  public static final long EXCUSED_MICROS = 10_000_000;
+
+  
+
+  /** A switch-over holds commits for this long at most, and needs a shorter lag to begin. */
+  public static final long SWITCH_MICROS = 4_000_000;
+
+  private MirrorLimits() {}
+}

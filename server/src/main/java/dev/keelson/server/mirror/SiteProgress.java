@@ -1,0 +1,103 @@
+package dev.keelson.server.mirror;
+
+import dev.keelson.protocol.MirrorState.Held;
+import dev.keelson.server.limits.MirrorLimits;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.PeerMessage.MirrorProgress;
+import dev.keelson.server.wire.Topology.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What each node of the second site has last said that it holds, and what follows from that. */
+final class SiteProgress {
+  private record Heard(MirrorProgress progress, long micros) {}
+
+  private final CoreContext context;
+  private final Raft raft;
+  private final Map<Integer, Heard> heard = new HashMap<>();
+
+  /** Nodes that have not been heard are silent since then. */
+  private long sinceMicros;
+
+  SiteProgress(CoreContext context, Raft raft) {
+    this.context = context;
+    this.raft = raft;
+    sinceMicros = context.now();
+  }
+
+  void onProgress(int node, MirrorProgress progress) {
+    if (!raft.contradicts(progress.held().index(), progress.held().term())) {
+      heard.put(node, new Heard(progress, context.now()));
+    }
+  }
+
+  /** Begins the wait for silent nodes anew. */
+  void excuseNobody() {
+    sinceMicros = context.now();
+  }
+
+  /** The node's report, unless that is stale. */
+  @Nullable MirrorProgress fresh(int node) {
+    return heard.get(node) instanceof Heard last
+            && context.now() - last.micros < MirrorLimits.FRESH_MICROS
+        ? last.progress
+        : null;
+  }
+
+  /**
+   * The last entry that a majority of every shard's mirrors have just said that they hold. Null if
+   * some shard is whole at too few.
+   */
+  @Nullable Held cut(List<Placement> shards) {
+    Held cut = null;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      List<Held> whole = new ArrayList<>();
+      for (int node : shards.get(shard).replicas()) {
+        if (fresh(node) instanceof MirrorProgress progress && progress.held().has(shard)) {
+          whole.add(progress.held());
+        }
+      }
+      if (whole.size() < shards.get(shard).majority()) {
+        return null;
+      }
+      Held byMost = heldBy(shards.get(shard).majority(), whole);
+      cut = cut == null || byMost.index() < cut.index() ? byMost : cut;
+    }
+    return cut;
+  }
+
+  /**
+   * The last entry that may be applied (I13). It is the cut while there is one. A shard that is
+   * whole at too few mirrors waits for those, and one that is whole at none has nothing to lose.
+   */
+  long applyLimit(List<Placement> shards) {
+    long limit = Long.MAX_VALUE;
+    List<Held> whole = new ArrayList<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      whole.clear();
+      for (int node : shards.get(shard).replicas()) {
+        Heard last = heard.get(node);
+        Held held = last == null ? Held.NOTHING : last.progress.held();
+        long silence = context.now() - Math.max(sinceMicros, last == null ? sinceMicros : last.micros);
+        if (held.has(shard) && silence < MirrorLimits.EXCUSED_MICROS) {
+          whole.add(held);
+        }
+      }
+      if (!whole.isEmpty()) {
+        int needed = Math.min(whole.size(), shards.get(shard).majority());
+        limit = Math.min(limit, heldBy(needed, whole).index());
+      }
+    }
+    return limit;
+  }
+
+  private static Held heldBy(int nodes, List<Held> all) {
+    all.sort(Comparator.comparingLong(Held::index));
+    return all.get(all.size() - nodes);
+  }
+}

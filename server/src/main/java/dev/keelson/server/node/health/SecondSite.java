@@ -1,0 +1,43 @@
+package dev.keelson.server.node.health;
+
+import dev.keelson.protocol.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Judges the second site by a main node's view. */
+final class SecondSite {
+  /** A take-over would lose more than a moment. */
+  private static final long STALE_MILLIS = 5000;
+
+  private SecondSite() {}
+
+  /** In plain words. Without a leader nothing is known, which is complained of by itself. */
+  static List<String> problems(NodeStatus view) {
+    if (view.leader() != view.node()) {
+      return List.of();
+    } else if (view.mirrors().stream().anyMatch(NodeStatus.Member::voter)) {
+      return List.of("A switch-over is moving the votes. Keep both sites running.");
+    }
+    List<String> problems = new ArrayList<>();
+    long lagMillis = Health.measure(view, "mirror_lag_millis");
+    if (Health.measure(view, "mirror_ready") == 0) {
+      problems.add(
+          "The second site has not been ready to take over for %d s. It is copying, or out of reach."
+              .formatted(lagMillis / 1000));
+    } else if (lagMillis > STALE_MILLIS) {
+      problems.add(
+          "The second site is %d s behind, and a take-over would lose that much."
+              .formatted(lagMillis / 1000));
+    }
+    long copies = Math.min(Health.measure(view, "replication"), view.mirrors().size());
+    List<Integer> lacking =
+        view.mirrorShards().stream()
+            .filter(shard -> shard.replicas().size() < copies)
+            .map(NodeStatus.Shard::shard)
+            .toList();
+    if (!lacking.isEmpty()) {
+      problems.add("There are not yet %d mirrors of %s.".formatted(copies, Health.some("shard", lacking)));
+    }
+    return problems;
+  }
+}

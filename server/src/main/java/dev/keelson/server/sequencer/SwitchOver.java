@@ -1,0 +1,93 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.MirrorLimits;
+import dev.keelson.server.wire.PeerMessage.Cut;
+import dev.keelson.server.wire.Topology;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Swaps the sites with no loss. It turns commits away, which their clients send again, until the
+ * second site has the last one. Then the mirrors become the replicas, and {@link VoterPlanner} moves
+ * the votes after them.
+ */
+final class SwitchOver {
+  private static final Refused HOLDING =
+      new Refused(Reason.UNAVAILABLE, "The cluster is switching over to its second site");
+
+  private final SequencerContext context;
+  private final LogLink log;
+  private final Ledger ledger;
+  private final DeferredCommits deferred;
+  private final TopologyEditor editor;
+  private @Nullable Cut cut;
+  private long holdUntilMicros = Long.MIN_VALUE;
+
+  SwitchOver(
+      SequencerContext context,
+      LogLink log,
+      Ledger ledger,
+      DeferredCommits deferred,
+      TopologyEditor editor) {
+    this.context = context;
+    this.log = log;
+    this.ledger = ledger;
+    this.deferred = deferred;
+    this.editor = editor;
+  }
+
+  /** Why no commit may be decided just now, or null. */
+  @Nullable Refused objection() {
+    return isHolding() ? HOLDING : null;
+  }
+
+  /** It is asked again until the node is at the main site. */
+  Reply request(int node) {
+    Topology topology = ledger.topology();
+    if (topology.node(node).isPresent()) {
+      return Reply.DONE;
+    } else if (isHolding()) {
+      return HOLDING;
+    } else if (!topology.isMirror(node)) {
+      return invalid("The cluster has no node " + node);
+    } else if (context.now() - MirrorLimits.SWITCH_MICROS < holdUntilMicros) {
+      return invalid("The second site did not catch up while commits were held");
+    } else if (topology.mirrors().stayingNodes() < topology.fewestCopies()
+        || topology.mirrorShards().stream()
+            .anyMatch(shard -> shard.replicas().size() < topology.fewestCopies())) {
+      return invalid(
+          "The second site does not have %d copies of every shard".formatted(topology.fewestCopies()));
+    } else if (cut == null || log.voters().stream().anyMatch(topology::isMirror)) {
+      return new Refused(Reason.UNAVAILABLE, "The last change of leader or site is not over");
+    } else if (!cut.isReady()
+        || 1000 * (ledger.timeMillis() - cut.logMillis()) > MirrorLimits.SWITCH_MICROS / 2) {
+      return invalid("The second site is not up to date. See `keelson status`");
+    }
+    holdUntilMicros = context.now() + MirrorLimits.SWITCH_MICROS;
+    deferred.numberAll();
+    return HOLDING;
+  }
+
+  void onCut(Cut latest) {
+    cut = latest;
+    if (isHolding() && latest.isReady() && ledger.topology().hasMirrors()) {
+      deferred.numberAll();
+      if (latest.commit() == ledger.commitNumber()) {
+        editor.rearrange(ledger.topology().swapped(ledger.commitNumber()));
+        holdUntilMicros = Long.MIN_VALUE;
+        cut = null;
+      }
+    }
+  }
+
+  private boolean isHolding() {
+    return holdUntilMicros != Long.MIN_VALUE && context.now() < holdUntilMicros;
+  }
+
+  private static Refused invalid(String why) {
+    return new Refused(Reason.INVALID, why + ". Nothing was changed");
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+
+/** What the first leader of a new era logs, before anything else is decided. */
+final class TakeOverRules {
+  private TakeOverRules() {}
+
+  /** Does nothing in any other term. */
+  static void complete(SequencerContext context, long term, SpeculativeState speculative) {
+    Ledger ledger = speculative.ledger();
+    if (Eras.of(term) <= ledger.era()) {
+      return;
+    }
+    speculative.log(new Command.TakeOver(Eras.of(term), ledger.times().lastMillisIfDated()));
+    Topology topology = ledger.topology();
+    if (topology.node(context.node()).isEmpty()) {
+      speculative.log(new Command.Rearrange(topology.swapped(ledger.commitNumber())));
+    }
+    // As after a restore, so that the id of a lost object never names another.
+    PageNumbers pages = new PageNumbers(context::randomId);
+    for (int shard = 0; shard < topology.shards().size(); shard++) {
+      long next = ledger.shard(shard).nextPage();
+      if (next >= Limits.LOWEST_START_PAGE) {
+        speculative.log(new Command.Allocate(shard, pages.provision(next, next + 1)));
+      }
+    }
+    speculative.flush();
+  }
+}
