@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.commands.recovery.LostCommitsCommand;
 import dev.keelson.cli.commands.recovery.TakeOverCommand;
 import dev.keelson.cli.commands.cluster.SwitchOverCommand;
 import dev.keelson.cli.commands.cluster.AddMirrorCommand;
@@ -104,6 +105,7 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       CheckCommand.class,
       SalvageCommand.class,
+ LostCommitsCommand.class,
     },
     footer =
         """

@@ -131,7 +131,7 @@ class ArchitectureTest {
         "node.(Node|NodeConfig|SettingsFile|StartupException)"
             + "|node.(health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
-            + "|core.(Genesis|Salvage)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";
+            + "|core.(Genesis|Salvage|LaterCommits)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";
     noClasses()
         .that()
         .resideOutsideOfPackage("dev.keelson.server..")

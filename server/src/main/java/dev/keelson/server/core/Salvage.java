@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.protocol.Write;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.history.StoppedShards;
@@ -106,8 +107,8 @@ public final class Salvage {
   /** As the commit after which changes are wanted, it asks for all live objects. */
   static final long NOTHING = -1;
 
-  private final List<Survivor> survivors;
-  private final Ledger history;
+  final List<Survivor> survivors;
+  final Ledger history;
 
   /** By survivor, the number up to which its log is the history. */
   private final Map<Survivor, Long> sharedThrough = new LinkedHashMap<>();
@@ -242,6 +243,14 @@ public final class Salvage {
           .run(lastOf(stages.subList(0, i)), fromId, toId);
     }
     return ids;
+  }
+
+  /** A commit's writes to a shard, if some log still has them. */
+  List<Write> loggedWrites(int shard, long commit) {
+    return stageKeys.get(shard).get(commit) instanceof Long key
+            && staged.get(new StageId(shard, key)) instanceof Staged found
+        ? found.writes()
+        : List.of();
   }
 
   private static long lastOf(List<Long> stages) {

@@ -42,7 +42,10 @@ final class Survivor {
   /** In order: all that wrote a shard above its floor in {@link #committed}, and some more. */
   final List<Logged> decisions = new ArrayList<>();
 
-  final long lastTerm;
+  /** The encoded batches that follow {@link #committed}. */
+ final List<byte[]> tail = new ArrayList<>();
+
+ final long lastTerm;
   final long lastIndex;
 
   /** Returns null for a node that never received the database. */
@@ -105,7 +108,8 @@ final class Survivor {
     }
     for (LogEntry entry : tail) {
       if (entry.body() instanceof LogEntry.Data data) {
-        apply(Batch.CODEC.decode(data.bytes()));
+        this.tail.add(data.bytes());
+ apply(Batch.CODEC.decode(data.bytes()));
       }
     }
   }

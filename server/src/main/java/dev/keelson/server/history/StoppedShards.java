@@ -205,4 +205,11 @@ public final class StoppedShards {
       return true;
     }
   }
+
+  /** The versions of a shard in the history's files, or the records if it is the commit log's. */
+  public List<HistoryFile> filesOf(int shard) {
+    List<HistoryFile> files = new ArrayList<>();
+    addVersionsOf(shard, new Ranges(), files);
+    return files;
+  }
 }

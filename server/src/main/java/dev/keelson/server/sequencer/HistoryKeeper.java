@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.Ledger;
@@ -153,7 +154,8 @@ final class HistoryKeeper {
   private void raise(long commit, long ageMillis) {
     speculative.open();
     if (commit <= ledger.commitNumber()) {
-      speculative.log(new Command.Horizon(commit, Math.max(0, ledger.timeMillis() - ageMillis)));
+      long kept = TakeOver.thatLost(commit, ledger.takeOvers()) instanceof TakeOver loss ? loss.resumedAt() : commit;
+      speculative.log(new Command.Horizon(kept, Math.max(0, ledger.timeMillis() - ageMillis)));
     }
   }
 

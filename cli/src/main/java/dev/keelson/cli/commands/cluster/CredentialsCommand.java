@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands.cluster;
 
+import dev.keelson.cli.console.SecondSiteNews;
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.commands.ConnectionOptions;
@@ -273,6 +274,7 @@ public final class CredentialsCommand {
       }
       Reply.Described database = revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
+ SecondSiteNews.ofRevocation(options, out());
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");
       }

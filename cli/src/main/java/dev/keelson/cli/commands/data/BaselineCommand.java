@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands.data;
 
+import dev.keelson.cli.console.SecondSiteNews;
 import static dev.keelson.cli.console.Printable.printable;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -50,6 +51,7 @@ public final class BaselineCommand {
         Baseline kept = at == null ? history.keep(name) : history.keep(name, at.commitIn(history));
         out().printf("Commit %d is kept as \"%s\".%n", kept.commit(), printable(name));
       }
+ SecondSiteNews.ofBaseline(connection.clientOptions(), out());
       return 0;
     }
   }

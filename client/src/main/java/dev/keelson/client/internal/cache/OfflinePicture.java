@@ -138,7 +138,7 @@ public final class OfflinePicture {
 
   /** The last own commit that is known, even if an earlier run could not save it. */
   public long lastOwnCommit() {
-    return Math.max(earliestView(), lostCommit);
+    return Math.max(ownCommit, lostCommit);
   }
 
   /** The earliest commit as of which any view may show this object. */

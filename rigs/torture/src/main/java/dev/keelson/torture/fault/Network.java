@@ -36,7 +36,7 @@ public final class Network implements AutoCloseable {
   private static final int LONGEST_HELLO = 4096;
 
   /** What a rule does to bytes. */
-  sealed interface Effect {
+  public sealed interface Effect {
     /** They wait, as in a partition that TCP rides out, even if their sender has hung up. */
     record Hold() implements Effect {}
 
@@ -54,7 +54,7 @@ public final class Network implements AutoCloseable {
   }
 
   /** In force until it is closed. */
-  final class Rule implements AutoCloseable {
+  public final class Rule implements AutoCloseable {
     private final BiPredicate<String, String> fromTo;
     private final Effect effect;
 
@@ -77,7 +77,7 @@ public final class Network implements AutoCloseable {
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
-  static String node(int node) {
+  public static String node(int node) {
     return "node " + node;
   }
 
@@ -103,7 +103,7 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  Rule disturb(BiPredicate<String, String> fromTo, Effect effect) {
+  public Rule disturb(BiPredicate<String, String> fromTo, Effect effect) {
     Rule rule = new Rule(fromTo, effect);
     rules.add(rule);
     return rule;

@@ -1,0 +1,53 @@
+package dev.keelson.cli.console;
+
+import dev.keelson.cli.health.Survey;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.AdminClient;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Tells the operator whether a change has reached the second site, if there is one. */
+public final class SecondSiteNews {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private SecondSiteNews() {}
+
+  public static void ofRevocation(ClientOptions cluster, PrintWriter out) {
+    report(cluster, out, () -> true, "A take-over could undo it, so revoke the name again after one.");
+  }
+
+  /** A baseline of an earlier commit also needs the history, which a new mirror fetches last. */
+  public static void ofBaseline(ClientOptions cluster, PrintWriter out) {
+    report(cluster, out, () -> haveHistory(cluster), "A take-over could lose it until `keelson status` is healthy.");
+  }
+
+  private static void report(ClientOptions cluster, PrintWriter out, BooleanSupplier isComplete, String risk) {
+    Duration patience = Collections.min(List.of(cluster.timeout(), PATIENCE));
+    try (AdminClient admin = AdminClient.connect(cluster.withTimeout(patience))) {
+      if (!admin.awaitSecondSite()) {
+        return;
+      } else if (isComplete.getAsBoolean()) {
+        out.println("The second site has it too.");
+        return;
+      }
+    } catch (UnavailableException late) {
+      // The change stands at the main site.
+    } catch (KeelsonException earlierRelease) {
+      return; // Its nodes do not know the question, and so have no second site.
+    }
+    out.println("Warning: No second site has confirmed it. " + risk);
+  }
+
+  private static boolean haveHistory(ClientOptions cluster) {
+    try (Survey survey = new Survey(cluster)) {
+      return survey.take().nodes().stream()
+          .filter(node -> node.mirror() && node.up())
+          .allMatch(node -> node.waiting().isEmpty() && node.measures().getOrDefault("history_fetching", 0L) == 0);
+    }
+  }
+}
