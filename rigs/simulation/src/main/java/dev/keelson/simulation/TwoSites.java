@@ -91,8 +91,21 @@ final class TwoSites {
         .sum();
   }
 
-  /** Waits until every node counts, every mirror is in its place, and the lag is small. */
+  /**
+   * Waits until every node counts, every mirror is in its place, and the cut has passed whatever a
+   * node applied as a voter or for lack of room.
+   */
   void awaitMirrored() {
+    awaitSmallLag();
+    long commit = cluster.leader().orElseThrow().status().commitNumber();
+    world.run(World.SECONDS);
+    world.await(
+        Cluster.PATIENCE_MICROS,
+        () -> isMirrored() && measure("mirrored_commit") >= commit,
+        () -> "the cut does not reach commit " + commit + cluster.describe());
+  }
+
+  private void awaitSmallLag() {
     world.await(
         2 * Cluster.PATIENCE_MICROS,
         this::isMirrored,

@@ -11,7 +11,7 @@ import java.util.List;
 /** A follower's state for one leader: takes its entries, and works out what to acknowledge. */
 final class Follower {
   static final String DIVERGED =
-      "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back. Keep a copy of its data folder, then empty the folder and start the node again.";
+      "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back, or a take-over went on without them. Keep a copy of its data folder, then empty the folder and start the node again.";
 
   private static final long IDLE_ACK_MICROS = RaftLimits.HEARTBEAT_MICROS / 2;
 

@@ -1,5 +1,8 @@
 package dev.keelson.cli.commands.recovery;
 
+import java.nio.file.Files;
+import java.io.StringWriter;
+import java.io.Writer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.commands.Moment;
