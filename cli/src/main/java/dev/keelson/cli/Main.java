@@ -1,11 +1,8 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.commands.recovery.LostCommitsCommand;
-import dev.keelson.cli.commands.recovery.TakeOverCommand;
-import dev.keelson.cli.commands.cluster.SwitchOverCommand;
-import dev.keelson.cli.commands.cluster.AddMirrorCommand;
 import static dev.keelson.cli.console.Printable.printable;
 
+import dev.keelson.cli.commands.cluster.AddMirrorCommand;
 import dev.keelson.cli.commands.cluster.AddNodeCommand;
 import dev.keelson.cli.commands.cluster.CredentialsCommand;
 import dev.keelson.cli.commands.cluster.DrainNodeCommand;
@@ -15,6 +12,7 @@ import dev.keelson.cli.commands.cluster.MaintenanceCommand;
 import dev.keelson.cli.commands.cluster.MoveNodesCommand;
 import dev.keelson.cli.commands.cluster.ReplaceNodeCommand;
 import dev.keelson.cli.commands.cluster.SiteCommand;
+import dev.keelson.cli.commands.cluster.SwitchOverCommand;
 import dev.keelson.cli.commands.cluster.UpgradeCommand;
 import dev.keelson.cli.commands.cluster.VouchCommand;
 import dev.keelson.cli.commands.data.BaselineCommand;
@@ -31,10 +29,12 @@ import dev.keelson.cli.commands.data.ResolveCommand;
 import dev.keelson.cli.commands.data.RootsCommand;
 import dev.keelson.cli.commands.data.UndoCommand;
 import dev.keelson.cli.commands.recovery.BackupCommand;
+import dev.keelson.cli.commands.recovery.LostCommitsCommand;
 import dev.keelson.cli.commands.recovery.OpenCommand;
 import dev.keelson.cli.commands.recovery.PromoteCommand;
 import dev.keelson.cli.commands.recovery.RestoreCommand;
 import dev.keelson.cli.commands.recovery.SalvageCommand;
+import dev.keelson.cli.commands.recovery.TakeOverCommand;
 import dev.keelson.cli.commands.status.SessionsCommand;
 import dev.keelson.cli.commands.status.StatusCommand;
 import dev.keelson.cli.console.CommandException;
@@ -80,9 +80,9 @@ import picocli.CommandLine.ScopeType;
       AddNodeCommand.class,
       DrainNodeCommand.class,
       SiteCommand.class,
- AddMirrorCommand.class,
- SwitchOverCommand.class,
- TakeOverCommand.class,
+      AddMirrorCommand.class,
+      SwitchOverCommand.class,
+      TakeOverCommand.class,
       MaintenanceCommand.class,
       ReplaceNodeCommand.class,
       MoveNodesCommand.class,
@@ -105,7 +105,7 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       CheckCommand.class,
       SalvageCommand.class,
- LostCommitsCommand.class,
+      LostCommitsCommand.class,
     },
     footer =
         """

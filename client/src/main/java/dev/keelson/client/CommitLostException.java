@@ -1,6 +1,5 @@
 package dev.keelson.client;
 
-
 /** A take-over by the second site has lost the commit. Nothing of it is in the database. */
 public final class CommitLostException extends KeelsonException {
   public CommitLostException(LostCommits lost) {

@@ -1,6 +1,5 @@
 package dev.keelson.client;
 
-
 /**
  * Commits that were acknowledged, and that a take-over by the second site has lost.
  *

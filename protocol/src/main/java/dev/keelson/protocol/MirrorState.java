@@ -23,14 +23,18 @@ public record MirrorState(
     Role role,
     List<Request.Admin.Address> site,
     List<Copies> shards,
-    long era, long nextTerm, List<Request.Admin.Address> voters, boolean mainSiteAnswers, long quietMillis,
+    long era,
+    long nextTerm,
+    List<Request.Admin.Address> voters,
+    boolean mainSiteAnswers,
+    long quietMillis,
     long appliedIndex,
     Held held,
     long seenCommit) {
   /** A take-over is refused until the main site has been silent for this long. */
- public static final long QUIET_MILLIS = 1500;
+  public static final long QUIET_MILLIS = 1500;
 
- public enum Role {
+  public enum Role {
     /** It has joined no database yet. */
     EMPTY,
     MAIN,

@@ -1,9 +1,9 @@
 package dev.keelson.protocol;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One node's view of itself and of the cluster.
@@ -38,8 +38,40 @@ public record NodeStatus(
     @Since(value = FormatVersion.V0_7, droppable = true) List<Member> mirrors,
     @Since(value = FormatVersion.V0_7, droppable = true) List<Shard> mirrorShards) {
   /** With no second site. */
-  public NodeStatus(int node, long identity, int leader, long term, long commitNumber, List<String> waiting, List<Member> members, List<Shard> shards, List<Measure> counters, List<Measure> gauges, List<Contended> contended, List<Slow> slow, List<Histogram> latencies, Standing standing, Releases releases) {
-    this(node, identity, leader, term, commitNumber, waiting, members, shards, counters, gauges, contended, slow, latencies, standing, releases, List.of(), List.of());
+  public NodeStatus(
+      int node,
+      long identity,
+      int leader,
+      long term,
+      long commitNumber,
+      List<String> waiting,
+      List<Member> members,
+      List<Shard> shards,
+      List<Measure> counters,
+      List<Measure> gauges,
+      List<Contended> contended,
+      List<Slow> slow,
+      List<Histogram> latencies,
+      Standing standing,
+      Releases releases) {
+    this(
+        node,
+        identity,
+        leader,
+        term,
+        commitNumber,
+        waiting,
+        members,
+        shards,
+        counters,
+        gauges,
+        contended,
+        slow,
+        latencies,
+        standing,
+        releases,
+        List.of(),
+        List.of());
   }
 
   /** The nodes of both sites. */

@@ -326,7 +326,8 @@ public sealed interface Reply {
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)
   record Members(
-      List<String> gateways, @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
+      List<String> gateways,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
       implements Reply {
     public Members(List<String> gateways) {
       this(gateways, List.of());

@@ -36,7 +36,8 @@ public record TakeOver(long era, long lastKept, long resumedAt, long millis) {
 
   /** What the log of commits shows in place of the lost ones. */
   public CommitRecord record() {
-    String message = "The second site took over. Any commits after %d were lost".formatted(lastKept);
+    String message =
+        "The second site took over. Any commits after %d were lost".formatted(lastKept);
     return new CommitRecord(millis, "", message, new long[0], new long[0]);
   }
 }

@@ -230,8 +230,7 @@ public final class Restore {
   }
 
   private long lowestLeap() {
-    return Math.min(
-        contents().header().commitNumber() + SKIPPED_COMMITS, highestLeap());
+    return Math.min(contents().header().commitNumber() + SKIPPED_COMMITS, highestLeap());
   }
 
   /** A take-over may have moved the original past the first such range. */

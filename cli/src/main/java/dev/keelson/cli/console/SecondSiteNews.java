@@ -18,15 +18,21 @@ public final class SecondSiteNews {
   private SecondSiteNews() {}
 
   public static void ofRevocation(ClientOptions cluster, PrintWriter out) {
-    report(cluster, out, () -> true, "A take-over could undo it, so revoke the name again after one.");
+    report(
+        cluster, out, () -> true, "A take-over could undo it, so revoke the name again after one.");
   }
 
   /** A baseline of an earlier commit also needs the history, which a new mirror fetches last. */
   public static void ofBaseline(ClientOptions cluster, PrintWriter out) {
-    report(cluster, out, () -> haveHistory(cluster), "A take-over could lose it until `keelson status` is healthy.");
+    report(
+        cluster,
+        out,
+        () -> haveHistory(cluster),
+        "A take-over could lose it until `keelson status` is healthy.");
   }
 
-  private static void report(ClientOptions cluster, PrintWriter out, BooleanSupplier isComplete, String risk) {
+  private static void report(
+      ClientOptions cluster, PrintWriter out, BooleanSupplier isComplete, String risk) {
     Duration patience = Collections.min(List.of(cluster.timeout(), PATIENCE));
     try (AdminClient admin = AdminClient.connect(cluster.withTimeout(patience))) {
       if (!admin.awaitSecondSite()) {
@@ -47,7 +53,10 @@ public final class SecondSiteNews {
     try (Survey survey = new Survey(cluster)) {
       return survey.take().nodes().stream()
           .filter(node -> node.mirror() && node.up())
-          .allMatch(node -> node.waiting().isEmpty() && node.measures().getOrDefault("history_fetching", 0L) == 0);
+          .allMatch(
+              node ->
+                  node.waiting().isEmpty()
+                      && node.measures().getOrDefault("history_fetching", 0L) == 0);
     }
   }
 }

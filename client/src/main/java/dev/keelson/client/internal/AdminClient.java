@@ -1,6 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -23,6 +22,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.time.Duration;

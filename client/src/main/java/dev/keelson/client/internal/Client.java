@@ -1,6 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.LostCommits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -12,6 +11,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;

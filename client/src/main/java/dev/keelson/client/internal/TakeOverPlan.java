@@ -111,7 +111,8 @@ public sealed interface TakeOverPlan {
 
   private static List<MirrorState> among(List<MirrorState> all, List<Address> nodes, long era) {
     return all.stream()
-        .filter(one -> one.era() == era && nodes.stream().anyMatch(node -> node.node() == one.node()))
+        .filter(
+            one -> one.era() == era && nodes.stream().anyMatch(node -> node.node() == one.node()))
         .toList();
   }
 

@@ -1,11 +1,10 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.internal.session.NodeCall;
-import dev.keelson.client.internal.session.Dialer;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.TakeOverPlan.Objection;
 import dev.keelson.client.internal.platform.Platform;
-import dev.keelson.protocol.Hello;
+import dev.keelson.client.internal.session.Dialer;
+import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
@@ -15,7 +14,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** One run of a take-over, from an operator's machine. It may stop at any point, and be run again. */
+/**
+ * One run of a take-over, from an operator's machine. It may stop at any point, and be run again.
+ */
 public final class TakeOverRun {
   /** Destroyed machines say nothing, and every workstation waits meanwhile. */
   private static final long PATIENCE_NANOS = 2_000_000_000;
@@ -105,14 +106,14 @@ public final class TakeOverRun {
 
   private Objection withRefusals(String why) {
     return new Objection(
-        refusals.values().stream().map(one -> " " + one.message() + ".").reduce(why, String::concat));
+        refusals.values().stream()
+            .map(one -> " " + one.message() + ".")
+            .reduce(why, String::concat));
   }
 
   private Map<Integer, MirrorState> ask(List<String> nodes, Admin.OfTakeOver step) {
     List<NodeCall> calls =
-        nodes.stream()
-            .map(address -> dialer.call(address, step, PATIENCE_NANOS))
-            .toList();
+        nodes.stream().map(address -> dialer.call(address, step, PATIENCE_NANOS)).toList();
     Map<Integer, MirrorState> answers = new TreeMap<>();
     try {
       for (NodeCall call : calls) {

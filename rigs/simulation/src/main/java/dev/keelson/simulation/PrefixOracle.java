@@ -16,8 +16,8 @@ import java.util.TreeSet;
 
 /**
  * Judges what clients saw across take-overs, by the log of commits that survives. That must be a
- * prefix of each old history, with all that was confirmed at both sites, and no client may have mixed
- * it with what was lost. Each attempt writes a token of its own, and gives it as its message.
+ * prefix of each old history, with all that was confirmed at both sites, and no client may have
+ * mixed it with what was lost. Each attempt writes a token of its own, and gives it as its message.
  */
 final class PrefixOracle {
   /** The token of an object that does not exist. */
@@ -47,7 +47,10 @@ final class PrefixOracle {
   }
 
   void onCommitted(String client, long token, long commit) {
-    demand(acknowledged.put(commit, new Acknowledged(client, token)) == null, "commit %d was given twice", commit);
+    demand(
+        acknowledged.put(commit, new Acknowledged(client, token)) == null,
+        "commit %d was given twice",
+        commit);
   }
 
   void onAtBothSites(long commit) {
@@ -100,10 +103,14 @@ final class PrefixOracle {
     for (Commit commit : log) {
       if (!commit.written().isEmpty() && commit.message().matches("[0-9]+")) {
         Attempt attempt = attempts.get(Integer.parseInt(commit.message()) - 1);
-        demand(commitOfToken.put(attempt.token, commit.number()) == null, "%s committed twice", attempt);
+        demand(
+            commitOfToken.put(attempt.token, commit.number()) == null,
+            "%s committed twice",
+            attempt);
         checkState(attempt.reads, commit.number() - 1, "commit " + commit.number());
         attempt.writes.forEach(
-            (id, token) -> versions.computeIfAbsent(id, _ -> new TreeMap<>()).put(commit.number(), token));
+            (id, token) ->
+                versions.computeIfAbsent(id, _ -> new TreeMap<>()).put(commit.number(), token));
       }
     }
   }
@@ -112,7 +119,12 @@ final class PrefixOracle {
     Map<String, Long> reached = new HashMap<>();
     for (Seen read : seen) {
       long before = reached.getOrDefault(read.client, 0L);
-      demand(read.commit >= before, "%s went back from commit %d to %d", read.client, before, read.commit);
+      demand(
+          read.commit >= before,
+          "%s went back from commit %d to %d",
+          read.client,
+          before,
+          read.commit);
       reached.put(read.client, read.commit);
       if (TakeOver.thatLost(read.commit, takeOvers) instanceof TakeOver loss) {
         read.tokens.forEach(

@@ -36,7 +36,7 @@ public final class Simulation {
 
   private static final int SEEDS_A_LASTING_WORK = 32;
   private static final int SEEDS_A_TABLE_WORK = 64;
- private static final int SEEDS_A_SECOND_SITE = 16;
+  private static final int SEEDS_A_SECOND_SITE = 16;
   private static final int LARGE_BALLAST_BYTES = 2 << 20;
   private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;

@@ -1,5 +1,8 @@
 package dev.keelson.simulation;
 
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+
 import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
@@ -20,8 +23,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static dev.keelson.simulation.world.World.MILLIS;
-import static dev.keelson.simulation.world.World.SECONDS;
 
 /**
  * One seed's run with a second site: storms of faults at both sites and on the link, between
@@ -51,7 +52,9 @@ final class SiteNemesis {
     this.world = world;
     faults = new Menu<>(world, Fault.values(), _ -> 1);
     double loss = world.chance(0.7) ? 0 : world.spread(1, 50) / 1e4;
-    var conditions = new Conditions(world.spread(50, MILLIS), world.spread(100, 4 * MILLIS), 0, loss, 0.001, true);
+    var conditions =
+        new Conditions(
+            world.spread(50, MILLIS), world.spread(100, 4 * MILLIS), 0, loss, 0.001, true);
     cluster = new Cluster(world, conditions, drawTuning(world));
     cluster.found(world.pick(List.of(3, 3, 4, 6)), world.random().nextInt(1, 5), 3);
     sites = new TwoSites(cluster, world.spread(20 * MILLIS, 240 * MILLIS));
@@ -129,7 +132,13 @@ final class SiteNemesis {
   private void loseMainSite() {
     List<Machine> old = sites.main();
     if (world.chance(0.5)) {
-      inflict(world.pick(List.of(Fault.CUT_LINK, Fault.NARROW_LINK, Fault.CRASH_MIRROR, Fault.CRASH_AT_MAIN_SITE)));
+      inflict(
+          world.pick(
+              List.of(
+                  Fault.CUT_LINK,
+                  Fault.NARROW_LINK,
+                  Fault.CRASH_MIRROR,
+                  Fault.CRASH_AT_MAIN_SITE)));
       world.run(world.spread(MILLIS, 2 * SECONDS));
     }
     world.trace().note("nemesis", "fault main_site_lost");
@@ -149,7 +158,9 @@ final class SiteNemesis {
     }
     if (isOnlyCutOff) {
       world.run(world.spread(MILLIS, 3 * SECONDS));
-      demand(sites.takeOver() instanceof TakeOverPlan.Objection, "a take-over beside a main site that answers");
+      demand(
+          sites.takeOver() instanceof TakeOverPlan.Objection,
+          "a take-over beside a main site that answers");
       old.forEach(Machine::crash);
     }
     if (world.chance(0.4)) {
@@ -165,7 +176,8 @@ final class SiteNemesis {
   private void interruptTakeOver() {
     world.trace().note("nemesis", "fault interrupted_take_over");
     Workstation operator = cluster.addWorkstation();
-    Class<?> step = world.pick(List.of(Request.Admin.LeaveMainSite.class, Request.Admin.TakeOverAt.class));
+    Class<?> step =
+        world.pick(List.of(Request.Admin.LeaveMainSite.class, Request.Admin.TakeOverAt.class));
     List<Machine> struck = new ArrayList<>();
     cluster.addTap(
         new Tap() {
@@ -199,7 +211,10 @@ final class SiteNemesis {
       sites.main().forEach(Machine::start); // A restart may have left it without a quorum.
     }
     long before = writers.commits();
-    world.await(Cluster.PATIENCE_MICROS, () -> writers.commits() > before + 10, () -> "nothing commits after a take-over. " + cluster.describe());
+    world.await(
+        Cluster.PATIENCE_MICROS,
+        () -> writers.commits() > before + 10,
+        () -> "nothing commits after a take-over. " + cluster.describe());
     world.trace().count("take-overs", 1);
   }
 
@@ -209,7 +224,10 @@ final class SiteNemesis {
       old.forEach(Machine::start);
       world.run(world.spread(MILLIS, 4 * SECONDS));
       sites.mendLink();
-      world.await(Cluster.PATIENCE_MICROS, () -> old.stream().noneMatch(Machine::isUp), () -> "the old site runs on. " + cluster.describe());
+      world.await(
+          Cluster.PATIENCE_MICROS,
+          () -> old.stream().noneMatch(Machine::isUp),
+          () -> "the old site runs on. " + cluster.describe());
     }
     sites.mendLink();
   }

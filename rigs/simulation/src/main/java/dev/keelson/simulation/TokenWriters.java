@@ -95,12 +95,15 @@ final class TokenWriters {
 
   private <T> T visit(List<Machine> gateways, Function<Database, T> task) {
     Workstation visitor = cluster.addWorkstation();
-    return visitor.submit(
-        () -> {
-          try (Database db = Client.connect(TwoSites.optionsFor(gateways), visitor)) {
-            return task.apply(db);
-          }
-        }, 10 * Cluster.PATIENCE_MICROS).get();
+    return visitor
+        .submit(
+            () -> {
+              try (Database db = Client.connect(TwoSites.optionsFor(gateways), visitor)) {
+                return task.apply(db);
+              }
+            },
+            10 * Cluster.PATIENCE_MICROS)
+        .get();
   }
 
   private long createShared(Database db) {
@@ -209,7 +212,11 @@ final class TokenWriters {
   private static Map<Long, Long> read(View view, Collection<Long> ids) {
     Map<Long, Long> tokens = new TreeMap<>();
     for (long id : ids) {
-      tokens.put(id, view.get(id) instanceof byte[] value ? ByteBuffer.wrap(value).getLong() : PrefixOracle.ABSENT);
+      tokens.put(
+          id,
+          view.get(id) instanceof byte[] value
+              ? ByteBuffer.wrap(value).getLong()
+              : PrefixOracle.ABSENT);
     }
     return tokens;
   }

@@ -112,7 +112,10 @@ final class TwoSites {
         () ->
             "the second site does not catch up. "
                 + cluster.describe()
-                + cluster.leader().map(leader -> "\n  " + leader.status().mirrorShards()).orElse(""));
+                + cluster
+                    .leader()
+                    .map(leader -> "\n  " + leader.status().mirrorShards())
+                    .orElse(""));
   }
 
   private boolean isMirrored() {

@@ -1,6 +1,5 @@
 package dev.keelson.torture;
 
-import dev.keelson.torture.mirror.SecondSiteDrill;
 import dev.keelson.cli.Main;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.torture.check.Checker;
@@ -14,6 +13,7 @@ import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.HistoryFile;
 import dev.keelson.torture.lasting.Designers;
 import dev.keelson.torture.lasting.Shipyard;
+import dev.keelson.torture.mirror.SecondSiteDrill;
 import dev.keelson.torture.restore.RestoreDrill;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
@@ -45,8 +45,8 @@ public final class TortureMain implements Callable<Integer> {
   /** The fault that follows the others, on a cluster of its own. */
   private static final String RESTORE = "restore";
 
- /** So does this one. */
- private static final String SECOND_SITE = "second-site";
+  /** So does this one. */
+  private static final String SECOND_SITE = "second-site";
 
   @Option(
       names = "--faults",
@@ -100,7 +100,8 @@ public final class TortureMain implements Callable<Integer> {
     @Override
     public Iterator<String> iterator() {
       return Stream.concat(
-              Arrays.stream(FaultKind.values()).map(FaultKind::label), Stream.of(RESTORE, SECOND_SITE))
+              Arrays.stream(FaultKind.values()).map(FaultKind::label),
+              Stream.of(RESTORE, SECOND_SITE))
           .iterator();
     }
   }
@@ -134,13 +135,15 @@ public final class TortureMain implements Callable<Integer> {
       torture(root, histories, history, kinds);
       if (faults.contains("all") || faults.contains(RESTORE)) {
         RestoreDrill.run(root.resolve(RESTORE), workload.seed, output.log())
-            .forEach(violation -> history.add(new Event.Incident(violation))); }
+            .forEach(violation -> history.add(new Event.Incident(violation)));
+      }
       if (faults.contains(SECOND_SITE)) {
         Duration stretch = Duration.ofSeconds(Math.max(2, workload.seconds / 4));
         SecondSiteDrill.run(root.resolve(SECOND_SITE), workload.seed, stretch, output.log())
             .forEach(violation -> history.add(new Event.Incident(violation)));
       }
-    } Report report = Checker.check(List.of(histories), Duration.ZERO);
+    }
+    Report report = Checker.check(List.of(histories), Duration.ZERO);
     if (report.violations() == 0 && folder == null) {
       Disks.wipe(root);
       Files.delete(root);
@@ -197,7 +200,10 @@ public final class TortureMain implements Callable<Integer> {
         Arrays.stream(FaultKind.values())
             .filter(kind -> name.equals("all") || name.equals(kind.label()))
             .toList();
-    if (named.isEmpty() && !name.equals("none") && !name.equals(RESTORE) && !name.equals(SECOND_SITE)) {
+    if (named.isEmpty()
+        && !name.equals("none")
+        && !name.equals(RESTORE)
+        && !name.equals(SECOND_SITE)) {
       throw new IllegalArgumentException(
           "There is no fault '"
               + name

@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -17,6 +16,7 @@ import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.LocalReplicas;
@@ -70,7 +70,9 @@ final class Gateways implements LedgerView.Listener {
       QuorumRead quorumRead,
       Feed feed,
       Shards shards,
-      LocalAdmin localAdmin, Mirroring mirroring, Supplier<NodeStatus> status) {
+      LocalAdmin localAdmin,
+      Mirroring mirroring,
+      Supplier<NodeStatus> status) {
     this.context = context;
     this.routing = routing;
     this.raft = raft;
@@ -78,7 +80,7 @@ final class Gateways implements LedgerView.Listener {
     this.feed = feed;
     this.shards = shards;
     this.localAdmin = localAdmin;
- this.mirroring = mirroring;
+    this.mirroring = mirroring;
     this.status = status;
     this.previews = new Previews(context.tuning().retainedLogBytes() / 8);
     for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
@@ -174,7 +176,9 @@ final class Gateways implements LedgerView.Listener {
   /** Tells the leader how busy this node is, which lets it send more workstations here. */
   void offerRoom() {
     Topology topology = feed.ledger().topology();
-    if (raft.leader() != 0 && !topology.isMirror(context.node()) && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
+    if (raft.leader() != 0
+        && !topology.isMirror(context.node())
+        && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
       List<WriterLoad> writers =
           links.stream().flatMap(link -> link.report.writers().stream()).toList();
       context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers));

@@ -19,7 +19,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The commits after some number that stopped nodes' disks hold, such as those that a take-over lost. */
+/**
+ * The commits after some number that stopped nodes' disks hold, such as those that a take-over
+ * lost.
+ */
 public final class LaterCommits {
   private final Salvage disks;
   private final NavigableMap<Long, CommitRecord> records = new TreeMap<>();
@@ -38,7 +41,9 @@ public final class LaterCommits {
         CommitLog.idOf(after + 1),
         Long.MAX_VALUE,
         (_, number, bytes, offset, length) -> {
-          records.put(number, CommitRecord.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+          records.put(
+              number,
+              CommitRecord.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
           return true;
         });
   }
@@ -74,7 +79,9 @@ public final class LaterCommits {
           return number > commit;
         };
     MergedFiles.scan(
-        filesOf(Ids.shard(id)).stream().filter(file -> file.mayHold(id, id + 1, commit - 1, commit)).toList(),
+        filesOf(Ids.shard(id)).stream()
+            .filter(file -> file.mayHold(id, id + 1, commit - 1, commit))
+            .toList(),
         id,
         commit,
         id + 1,
@@ -87,6 +94,7 @@ public final class LaterCommits {
 
   private List<HistoryFile> filesOf(int shard) {
     return files.computeIfAbsent(
-        shard, _ -> disks.survivors.stream().flatMap(one -> one.shards.filesOf(shard).stream()).toList());
+        shard,
+        _ -> disks.survivors.stream().flatMap(one -> one.shards.filesOf(shard).stream()).toList());
   }
 }

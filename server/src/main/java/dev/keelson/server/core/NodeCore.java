@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.gateway.Gateway;
@@ -21,6 +20,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.ledger.RestoreSource;
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
@@ -136,8 +136,19 @@ public final class NodeCore implements NodeLogic {
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
     proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
     reachability = new Reachability(context, feed, this::publish);
-    mirroring = new Mirroring(new Mirroring.Parts(context, raft, feed, shards, reader, other -> !reachability.isOverdue(other), addresses::follow));
-    gateways = new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, mirroring, this::status);
+    mirroring =
+        new Mirroring(
+            new Mirroring.Parts(
+                context,
+                raft,
+                feed,
+                shards,
+                reader,
+                other -> !reachability.isOverdue(other),
+                addresses::follow));
+    gateways =
+        new Gateways(
+            context, routing, raft, quorumRead, feed, shards, localAdmin, mirroring, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -181,7 +192,7 @@ public final class NodeCore implements NodeLogic {
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
     homes = new Homes(context, feed);
-    
+
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
@@ -257,7 +268,7 @@ public final class NodeCore implements NodeLogic {
     soundings.onLinkDown(node);
     raft.onLinkDown(node);
     reader.onLinkDown(node);
- mirroring.onLinkDown(node);
+    mirroring.onLinkDown(node);
     gateways.publish(new ToGateway.LinkDown(node));
     proposals.onLinkDown(node);
   }
@@ -285,7 +296,7 @@ public final class NodeCore implements NodeLogic {
     }
     do {
       shards.step();
- mirroring.step();
+      mirroring.step();
       raft.runWaiters();
       proposals.step();
       quorumRead.step();
@@ -310,7 +321,7 @@ public final class NodeCore implements NodeLogic {
     Topology topology = ledger.topology();
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
- gauges.addAll(mirroring.gauges());
+    gauges.addAll(mirroring.gauges());
     gauges.addAll(shards.history().gauges());
     gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
     gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
@@ -331,7 +342,8 @@ public final class NodeCore implements NodeLogic {
         raft.term(),
         ledger.commitNumber(),
         waiting(),
-        membersOf(topology.nodes()), shardsOf(topology.shards()),
+        membersOf(topology.nodes()),
+        shardsOf(topology.shards()),
         counters,
         gauges,
         gateways.contended(),
@@ -339,7 +351,9 @@ public final class NodeCore implements NodeLogic {
         AgentContext.latencies(agents),
         standing(),
         NodeStatus.Releases.of(
-            ledger.version(), ledger.releases().oldestClient(), gateways.clients()), membersOf(topology.mirrorNodes()), shardsOf(topology.mirrorShards()));
+            ledger.version(), ledger.releases().oldestClient(), gateways.clients()),
+        membersOf(topology.mirrorNodes()),
+        shardsOf(topology.mirrorShards()));
   }
 
   private List<NodeStatus.Member> membersOf(List<Topology.Node> site) {
@@ -373,7 +387,8 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
-  public List<Integer> members() { return feed.everyMember();
+  public List<Integer> members() {
+    return feed.everyMember();
   }
 
   @Override
@@ -446,9 +461,10 @@ public final class NodeCore implements NodeLogic {
   }
 
   private void publish(ToGateway message) {
- gateways.publish(message); }
+    gateways.publish(message);
+  }
 
- private boolean isRevoked(int node) {
+  private boolean isRevoked(int node) {
     return node != context.node() && feed.ledger().isRevoked(node);
   }
 
@@ -515,7 +531,7 @@ public final class NodeCore implements NodeLogic {
     localAdmin.tick();
     readmission.tick();
     reachability.tick();
- mirroring.tick();
+    mirroring.tick();
     homes.tick(isLeader());
     soundings.tick();
     outliers.tick();

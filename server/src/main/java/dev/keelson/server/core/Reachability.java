@@ -1,11 +1,11 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.wire.Topology;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class Reachability {
   void tick() {
     if (feed.identity() != 0 && period.isDue(context.now())) {
       heardMicros.keySet().retainAll(feed.everyMember());
- feed.everyMember().stream().filter(node -> node != context.node()).forEach(this::greet);
+      feed.everyMember().stream().filter(node -> node != context.node()).forEach(this::greet);
     }
   }
 
@@ -54,7 +54,9 @@ final class Reachability {
   }
 
   /** Of this node's own site. */
-  List<Integer> unheard() { return feed.ledger().topology().siteOf(context.node()).nodes().stream().map(Topology.Node::id)
+  List<Integer> unheard() {
+    return feed.ledger().topology().siteOf(context.node()).nodes().stream()
+        .map(Topology.Node::id)
         .filter(node -> node != context.node() && !isHeard(node))
         .toList();
   }

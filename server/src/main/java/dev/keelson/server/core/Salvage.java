@@ -1,8 +1,8 @@
 package dev.keelson.server.core;
 
-import dev.keelson.protocol.Write;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.Ranges;

@@ -43,9 +43,9 @@ final class Survivor {
   final List<Logged> decisions = new ArrayList<>();
 
   /** The encoded batches that follow {@link #committed}. */
- final List<byte[]> tail = new ArrayList<>();
+  final List<byte[]> tail = new ArrayList<>();
 
- final long lastTerm;
+  final long lastTerm;
   final long lastIndex;
 
   /** Returns null for a node that never received the database. */
@@ -109,7 +109,7 @@ final class Survivor {
     for (LogEntry entry : tail) {
       if (entry.body() instanceof LogEntry.Data data) {
         this.tail.add(data.bytes());
- apply(Batch.CODEC.decode(data.bytes()));
+        apply(Batch.CODEC.decode(data.bytes()));
       }
     }
   }

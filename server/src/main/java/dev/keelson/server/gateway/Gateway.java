@@ -410,7 +410,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.RevokedNames asked -> listRevoked(session, call, asked);
       case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
-      case Admin.Vouch _, Admin.OfTakeOver _, Admin.Introduce _, Admin.Suspend _, Admin.Resume _, Admin.Retire _
+      case Admin.Vouch _,
+          Admin.OfTakeOver _,
+          Admin.Introduce _,
+          Admin.Suspend _,
+          Admin.Resume _,
+          Admin.Retire _
           when doubt.againstSessionOf(session.link.principal()) instanceof String why ->
           sessions.refuse(session, call, Reason.UNAVAILABLE, "This node " + why);
       case Admin.Vouch _ ->

@@ -1,11 +1,11 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.gateway.session.ClientReleases;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
@@ -106,7 +106,9 @@ final class Openings implements LedgerView.Listener {
     if (!members.equals(announced)) {
       announced = members;
       for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
-        sessions.tell(session, members); } }
+        sessions.tell(session, members);
+      }
+    }
     if (isMirror()) {
       sessions.closeAll(session -> session.open, Counter.SESSIONS_DROPPED);
     }
@@ -152,7 +154,16 @@ final class Openings implements LedgerView.Listener {
     boolean trusted =
         request.identity() == ledger.identity()
             && ledger.descendsFrom(request.epoch(), request.number());
-    sessions.answer(session, call, new Reply.Welcome(ledger.identity(), trusted, gateways(), mirrors(), ledger.takeOvers(), trusted ? 0 : sharedThrough(request)));
+    sessions.answer(
+        session,
+        call,
+        new Reply.Welcome(
+            ledger.identity(),
+            trusted,
+            gateways(),
+            mirrors(),
+            ledger.takeOvers(),
+            trusted ? 0 : sharedThrough(request)));
   }
 
   /** Only a take-over gives a client a commit number that is so far ahead. */
@@ -185,7 +196,8 @@ final class Openings implements LedgerView.Listener {
     Ledger ledger = feed.ledger();
     if (isMirror()) {
       return AT_SECOND_SITE;
-    } else if (ledger.isRestoring() && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
+    } else if (ledger.isRestoring()
+        && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
       String why =
           ledger.source().isEmpty()
               ? "its database is empty, and waits for a restore or for `keelson open`"

@@ -95,6 +95,9 @@ final class RevocationDoubt {
             releases.node(),
             releases.clusterVersion(),
             releases.newestVersion(),
-            releases.oldestClient(), List.of()), isAdmin ? all.mirrors() : List.of(), List.of());
+            releases.oldestClient(),
+            List.of()),
+        isAdmin ? all.mirrors() : List.of(),
+        List.of());
   }
 }

@@ -1,9 +1,9 @@
 package dev.keelson.server.history;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;

@@ -1,6 +1,5 @@
 package dev.keelson.server.ledger;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
@@ -9,6 +8,7 @@ import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
@@ -100,7 +100,7 @@ public final class Ledger {
       @Since(FormatVersion.V0_5) List<SiteAddress> sites,
       @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
       @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
- @Since(FormatVersion.V0_7) List<TakeOver> takeOvers) {
+      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers) {
 
     public FormatVersion version() {
       return releases.version();
@@ -127,7 +127,10 @@ public final class Ledger {
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
           List.of(),
-          false, List.of(), List.of()); }
+          false,
+          List.of(),
+          List.of());
+    }
   }
 
   private final long identity;
@@ -178,7 +181,7 @@ public final class Ledger {
     droppedByRehearsal.addAll(image.droppedByRehearsal);
     releases = image.releases;
     sites = List.copyOf(image.sites);
- takeOvers = List.copyOf(image.takeOvers);
+    takeOvers = List.copyOf(image.takeOvers);
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -258,7 +261,9 @@ public final class Ledger {
         history.image(),
         sites,
         rehearsalChangedBaselines,
-        droppedByRehearsal(), takeOvers); }
+        droppedByRehearsal(),
+        takeOvers);
+  }
 
   private List<String> revokedAndMarks() {
     List<String> names = new ArrayList<>(revoked);
@@ -419,7 +424,8 @@ public final class Ledger {
   /** Whether an operator has given it up: it is revoked, or dead and being drained. */
   public boolean isGoneForGood(int node, long deadNodeMicros) {
     return isRevoked(node)
-        || topology.member(node)
+        || topology
+            .member(node)
             .map(member -> member.draining() && isDead(node, deadNodeMicros))
             .orElse(true);
   }

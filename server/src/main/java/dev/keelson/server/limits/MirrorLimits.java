@@ -1,6 +1,5 @@
 package dev.keelson.server.limits;
 
-
 /** The pace and the patience of the second site. No answer depends on them. */
 public final class MirrorLimits {
   /** How long a mirror gathers what it lacks of a shard, before it asks the main site. */
@@ -17,8 +16,6 @@ public final class MirrorLimits {
 
   /** The others wait this long for a silent mirror, before they apply what only they hold. */
   public static final long EXCUSED_MICROS = 10_000_000;
-
-  
 
   /** A switch-over holds commits for this long at most, and needs a shorter lag to begin. */
   public static final long SWITCH_MICROS = 4_000_000;

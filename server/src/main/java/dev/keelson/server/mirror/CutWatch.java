@@ -86,7 +86,8 @@ final class CutWatch {
   List<NodeStatus.Measure> gauges() {
     Ledger ledger = feed.ledger();
     long commits = Math.max(0, ledger.commitNumber() - cut.commit());
-    long millis = Math.max(0, ledger.timeMillis() - (cut.index() == 0 ? sinceMillis : cut.logMillis()));
+    long millis =
+        Math.max(0, ledger.timeMillis() - (cut.index() == 0 ? sinceMillis : cut.logMillis()));
     return List.of(
         Gauge.MIRROR_READY.of(isReady() ? 1 : 0),
         Gauge.MIRRORED_COMMIT.of(cut.commit()),

@@ -1,10 +1,9 @@
 package dev.keelson.server.mirror;
 
-
 /**
  * How many bytes a mirror node asks the main site for at once, and how long it waits for them. The
- * window doubles in each round trip while answers are prompt, and shrinks once they queue, so that a
- * slow link stays open for the log.
+ * window doubles in each round trip while answers are prompt, and shrinks once they queue, so that
+ * a slow link stays open for the log.
  */
 final class LinkWindow {
   private static final long SMALLEST_BYTES = 64 << 10;

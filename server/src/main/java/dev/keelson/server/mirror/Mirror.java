@@ -112,7 +112,8 @@ final class Mirror {
         hasNews = false;
         long limit = site.applyLimit(tail.held().topology.mirrorShards());
         // A node with no room follows the others without the values, as a full replica does.
-        raft.commitThrough(context.host().diskIsFull() ? limit : Math.min(limit, tail.held().index));
+        raft.commitThrough(
+            context.host().diskIsFull() ? limit : Math.min(limit, tail.held().index));
       }
     }
   }

@@ -173,7 +173,8 @@ public final class Mirroring {
       mirror = new Mirror(parts, site, sources);
     }
     parts.reader.setMirrorSources(isMirror ? sources : null);
-    isHeldBack = mirror != null && mirror.staysMirror() && Eras.of(raft.term()) == feed.ledger().era();
+    isHeldBack =
+        mirror != null && mirror.staysMirror() && Eras.of(raft.term()) == feed.ledger().era();
     raft.holdBack(isHeldBack);
   }
 }

@@ -83,7 +83,8 @@ final class SiteProgress {
       for (int node : shards.get(shard).replicas()) {
         Heard last = heard.get(node);
         Held held = last == null ? Held.NOTHING : last.progress.held();
-        long silence = context.now() - Math.max(sinceMicros, last == null ? sinceMicros : last.micros);
+        long silence =
+            context.now() - Math.max(sinceMicros, last == null ? sinceMicros : last.micros);
         if (held.has(shard) && silence < MirrorLimits.EXCUSED_MICROS) {
           whole.add(held);
         }

@@ -166,9 +166,12 @@ final class Tail {
     for (Decision decision : decisions) {
       stageKeys.put(decision.number(), decision.commit().stageKey());
       IntPredicate isHere =
-          shard -> before.places(shard, context.node()) || entry.topology.places(shard, context.node());
+          shard ->
+              before.places(shard, context.node()) || entry.topology.places(shard, context.node());
       // The others may have been sent the entry without them, and then ask this node.
-      decision.loggedParts().stream().filter(part -> isHere.test(part.shard())).forEach(shards::keep);
+      decision.loggedParts().stream()
+          .filter(part -> isHere.test(part.shard()))
+          .forEach(shards::keep);
       for (int shard : decision.shards()) {
         if (isHere.test(shard) && shards.staged(shard, decision.commit().stageKey()) == null) {
           entry.lacking++;

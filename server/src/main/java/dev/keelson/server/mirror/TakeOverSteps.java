@@ -7,7 +7,6 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.limits.MirrorLimits;
 import dev.keelson.server.replication.Eras;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in a take-over. That is an election by the second site: a majority of it promises
- * a term of the next era to one run, which has one node end its log and name the site as the voters.
+ * a term of the next era to one run, which has one node end its log and name the site as the
+ * voters.
  */
 final class TakeOverSteps {
   private final CoreContext context;
@@ -46,7 +46,8 @@ final class TakeOverSteps {
 
   void tick() {
     List<Integer> voters = raft.voters();
-    hasHeard = raft.leader() != 0 || 2 * voters.stream().filter(isHeard::test).count() > voters.size();
+    hasHeard =
+        raft.leader() != 0 || 2 * voters.stream().filter(isHeard::test).count() > voters.size();
     heardMicros = hasHeard ? context.now() : heardMicros;
   }
 
@@ -70,7 +71,8 @@ final class TakeOverSteps {
           case Admin.TakeOverAt order -> takeOver(before, order);
         };
     if (objection != null) {
-      answer.accept(new Reply.Refused(Reply.Reason.INVALID, "Node " + context.node() + " " + objection));
+      answer.accept(
+          new Reply.Refused(Reply.Reason.INVALID, "Node " + context.node() + " " + objection));
     } else if (step instanceof Admin.DescribeMirror) {
       answer.accept(new Reply.Mirror(before));
     } else {
@@ -131,8 +133,15 @@ final class TakeOverSteps {
             .map(node -> new Admin.Address(node.id(), node.address()))
             .toList(),
         site.shards().stream().map(shard -> new MirrorState.Copies(shard.replicas())).toList(),
-        whole.era(), Math.max(raft.term() + 1, Eras.firstTerm(whole.era() + 1)),
- raft.voters().stream().map(voter -> new Admin.Address(voter, whole.topology().member(voter).map(Topology.Node::address).orElse(""))).toList(),
+        whole.era(),
+        Math.max(raft.term() + 1, Eras.firstTerm(whole.era() + 1)),
+        raft.voters().stream()
+            .map(
+                voter ->
+                    new Admin.Address(
+                        voter,
+                        whole.topology().member(voter).map(Topology.Node::address).orElse("")))
+            .toList(),
         hasHeard,
         (context.now() - heardMicros) / 1000,
         raft.commitIndex(),

@@ -1,5 +1,7 @@
 package dev.keelson.server.mirror;
 
+import static dev.keelson.server.support.AgentContext.check;
+
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.MirrorLimits;
@@ -22,7 +24,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import static dev.keelson.server.support.AgentContext.check;
 
 /** Fetches the values that a mirror node's unapplied entries need, and stages them. */
 final class ValueFetcher {
@@ -282,7 +283,8 @@ final class ValueFetcher {
       if (!left.isEmpty()) {
         List<Part> first = new ArrayList<>(left);
         long lastNumber = left.getLast().want.decision.number();
-        while (queue.parts.peek() instanceof Part next && next.want.decision.number() < lastNumber) {
+        while (queue.parts.peek() instanceof Part next
+            && next.want.decision.number() < lastNumber) {
           first.add(queue.parts.removeFirst());
         }
         first.sort(Comparator.comparingLong(part -> part.want.decision.number()));

@@ -1,6 +1,5 @@
 package dev.keelson.server.replication;
 
-
 /**
  * Each take-over begins an <em>era</em>, which is the high bits of the log's terms and of its count
  * of voter changes. So whatever the old main site goes on to do, it stays behind the new one, and

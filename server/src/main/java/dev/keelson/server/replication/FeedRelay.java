@@ -41,7 +41,8 @@ final class FeedRelay {
 
   /** The message leaves with the next {@link #flush}. The second site is a group of its own. */
   void add(int node, boolean isMirror, Append append) {
-    Key key = new Key(isMirror ? GROUPS : node % GROUPS, append.previousIndex(), append.entries().size());
+    Key key =
+        new Key(isMirror ? GROUPS : node % GROUPS, append.previousIndex(), append.entries().size());
     parcels.computeIfAbsent(key, _ -> new Parcel(append, new ArrayList<>())).nodes.add(node);
   }
 

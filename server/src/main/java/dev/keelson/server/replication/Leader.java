@@ -134,8 +134,8 @@ final class Leader {
   void updateFollowers() {
     Set<Integer> wanted = new TreeSet<>(machine.members());
     List<Integer> mirrors = machine.mirrors();
- wanted.addAll(mirrors);
- wanted.addAll(log.voters());
+    wanted.addAll(mirrors);
+    wanted.addAll(log.voters());
     wanted.remove(context.node());
     followers.keySet().retainAll(wanted);
     for (int node : wanted) {

@@ -1,6 +1,5 @@
 package dev.keelson.server.replication;
 
-import java.util.function.IntPredicate;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.host.VoterNote;
@@ -26,6 +25,7 @@ import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -584,7 +584,8 @@ public final class Raft {
     }
     if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
       if (!isHeldBack) {
-        commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
+        commitIndex =
+            Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
       }
       if (log.termAt(commitIndex) == log.term()) {
         backoff.onTermWorks();
@@ -796,7 +797,10 @@ public final class Raft {
    * since its log may be the only one that can win.
    */
   private boolean mayCampaign() {
-    return !isOutdated() && !isSuperseded && Eras.of(log.lastTerm()) == Eras.of(log.term()) && (log.voters().contains(context.node())
+    return !isOutdated()
+        && !isSuperseded
+        && Eras.of(log.lastTerm()) == Eras.of(log.term())
+        && (log.voters().contains(context.node())
             || log.votersAt(commitIndex).contains(context.node()));
   }
 

@@ -67,8 +67,8 @@ final class BaselineRules {
     } else if (commit > ledger.commitNumber() || ledger.isRestoring() != isOfARestore) {
       return new Refused(Reason.INVALID, "There is no commit " + commit + " to keep");
     } else if (ledger.checkNotLost(commit) instanceof Refused lost) {
- return lost;
- } else if (!kept.keeps(commit)) {
+      return lost;
+    } else if (!kept.keeps(commit)) {
       return PinRules.tooOld(kept, commit);
     } else if (kept.baselines().size() >= Limits.BASELINES) {
       return new Refused(

@@ -16,12 +16,12 @@ final class HistoryHandover {
   }
 
   private final Ledger ledger;
- private final TopologyEditor editor;
+  private final TopologyEditor editor;
   private final long deadMicros;
   private final Reports reports;
 
   HistoryHandover(Ledger ledger, TopologyEditor editor, long deadMicros, Reports reports) {
- this.editor = editor;
+    this.editor = editor;
     this.ledger = ledger;
     this.deadMicros = deadMicros;
     this.reports = reports;

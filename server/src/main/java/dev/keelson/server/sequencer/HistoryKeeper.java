@@ -1,7 +1,7 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
@@ -154,7 +154,10 @@ final class HistoryKeeper {
   private void raise(long commit, long ageMillis) {
     speculative.open();
     if (commit <= ledger.commitNumber()) {
-      long kept = TakeOver.thatLost(commit, ledger.takeOvers()) instanceof TakeOver loss ? loss.resumedAt() : commit;
+      long kept =
+          TakeOver.thatLost(commit, ledger.takeOvers()) instanceof TakeOver loss
+              ? loss.resumedAt()
+              : commit;
       speculative.log(new Command.Horizon(kept, Math.max(0, ledger.timeMillis() - ageMillis)));
     }
   }

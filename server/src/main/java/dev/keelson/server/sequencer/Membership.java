@@ -1,8 +1,7 @@
 package dev.keelson.server.sequencer;
 
-import java.util.function.Function;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Credentials.Subject;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -15,6 +14,7 @@ import dev.keelson.server.wire.Topology.Node;
 import dev.keelson.server.wire.Topology.Placement;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -68,13 +68,15 @@ final class Membership {
     if (ledger.isRevoked(add.node())) {
       return new Refused(Reason.INVALID, "Node " + add.node() + " is revoked. Use a new number");
     }
-    if (ledger.topology().everyNode().stream().anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
+    if (ledger.topology().everyNode().stream()
+        .anyMatch(node -> node.id() != add.node() && node.address().equals(add.address()))) {
       return new Refused(Reason.INVALID, "Another node has the address " + add.address());
     }
     Node node =
         ledger
             .topology()
-            .member(add.node()).map(member -> member.at(add.address(), add.zone()).withDraining(false))
+            .member(add.node())
+            .map(member -> member.at(add.address(), add.zone()).withDraining(false))
             .orElseGet(() -> new Node(add.node(), add.address(), add.zone(), false));
     editor.rearrange(with.apply(node));
     return Reply.DONE;
@@ -88,7 +90,8 @@ final class Membership {
       }
       topology = topology.with(node.at(to.address(), node.zone()));
     }
-    if (topology.everyNode().stream().map(Node::address).distinct().count() < topology.everyNode().size()) {
+    if (topology.everyNode().stream().map(Node::address).distinct().count()
+        < topology.everyNode().size()) {
       return new Refused(
           Reason.INVALID, "Two nodes would have one address. Give the new addresses of both");
     }
@@ -102,9 +105,12 @@ final class Membership {
     if (node == null) {
       return Reply.DONE; // An empty node may leave before the first answer reaches the operator.
     }
-    if (!topology.isMirror(id) && topology.nodes().stream() .filter(other -> other.id() != id && !other.draining() && !ledger.isRevoked(other.id()))
-            .count()
-        < topology.fewestCopies()) {
+    if (!topology.isMirror(id)
+        && topology.nodes().stream()
+                .filter(
+                    other -> other.id() != id && !other.draining() && !ledger.isRevoked(other.id()))
+                .count()
+            < topology.fewestCopies()) {
       return new Refused(
           Reason.INVALID,
           "Too few nodes would remain for a replication of "
@@ -148,7 +154,8 @@ final class Membership {
    * is down or behind may have lost its disk, and only a majority could refill that.
    */
   Reply revoke(String name) {
-    int node = ledger.topology().everyNode().stream()
+    int node =
+        ledger.topology().everyNode().stream()
             .map(Node::id)
             .filter(id -> Subject.ofNode(id).name().equals(name) && !ledger.isRevoked(id))
             .findAny()

@@ -8,20 +8,23 @@ import java.util.function.IntPredicate;
 
 /**
  * Places the second site's mirrors, by the rules and the moves that the main site's replicas have.
- * The one difference is that a mirror can always be copied again, so one that the operator has given up is simply dropped.
+ * The one difference is that a mirror can always be copied again, so one that the operator has
+ * given up is simply dropped.
  */
 final class MirrorPlacer {
   private final Ledger ledger;
- private final TopologyEditor editor;
+  private final TopologyEditor editor;
   private final NodeReports nodes;
   private final ReplicaMoves moves;
   private final MovePlanner planner;
 
   MirrorPlacer(SequencerContext context, SpeculativeState speculative, DeferredCommits deferred) {
     ledger = speculative.ledger();
-    editor = new TopologyEditor(TopologyEditor.Site.SECOND, speculative, deferred, this::searchSoon);
+    editor =
+        new TopologyEditor(TopologyEditor.Site.SECOND, speculative, deferred, this::searchSoon);
     nodes = new NodeReports(context, speculative, editor);
-    var handover = new HistoryHandover(ledger, editor, context.tuning().deadNodeMicros(), nodes::report);
+    var handover =
+        new HistoryHandover(ledger, editor, context.tuning().deadNodeMicros(), nodes::report);
     moves = new ReplicaMoves(ledger, deferred, editor, nodes, handover);
     planner = new MovePlanner(context, ledger, editor, nodes, moves);
   }

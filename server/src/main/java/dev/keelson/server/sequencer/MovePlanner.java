@@ -26,7 +26,9 @@ final class MovePlanner {
     BALANCING
   }
 
-  /** While nothing else changes, a search for moves waits this long for each shard that it visits. */
+  /**
+   * While nothing else changes, a search for moves waits this long for each shard that it visits.
+   */
   private static final long REST_MICROS_PER_SHARD = 5_000;
 
   private final SequencerContext context;
@@ -38,7 +40,12 @@ final class MovePlanner {
   /** When it next looks for a replica to move, on the monotonic clock. */
   private long nextSearchMicros = Long.MIN_VALUE;
 
-  MovePlanner(SequencerContext context, Ledger ledger, TopologyEditor editor, NodeReports nodes, ReplicaMoves moves) {
+  MovePlanner(
+      SequencerContext context,
+      Ledger ledger,
+      TopologyEditor editor,
+      NodeReports nodes,
+      ReplicaMoves moves) {
     this.context = context;
     this.ledger = ledger;
     this.editor = editor;

@@ -107,7 +107,9 @@ final class NodeReports {
   boolean review() {
     editor.topology().nodes().forEach(node -> heard.putIfAbsent(node.id(), unheard()));
     editor.topology().nodes().forEach(node -> noteSilence(node.id()));
-    waitingBytes = editor.topology().nodes().stream().mapToLong(node -> Objects.requireNonNull(heard.get(node.id())).report.waitingBytes())
+    waitingBytes =
+        editor.topology().nodes().stream()
+            .mapToLong(node -> Objects.requireNonNull(heard.get(node.id())).report.waitingBytes())
             .min()
             .orElse(Long.MAX_VALUE);
     List<Condition> before = conditions;

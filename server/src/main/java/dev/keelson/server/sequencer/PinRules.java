@@ -59,8 +59,9 @@ final class PinRules {
   Reply pin(String name, Request.Pin request) {
     note(PinHold.of(name, request.holder(), turnOf(request), request.pins()));
     if (ledger.checkNotLost(request.commit()) instanceof Reply.Refused lost) {
- return lost; }
- return kept.keeps(request.commit()) ? Reply.DONE : tooOld(kept, request.commit());
+      return lost;
+    }
+    return kept.keeps(request.commit()) ? Reply.DONE : tooOld(kept, request.commit());
   }
 
   /** Backups begin on any machine, so no client can count their turns. */

@@ -63,7 +63,7 @@ final class Sequencer {
     this.log = log;
     this.clock = clock;
     this.speculative = new SpeculativeState(context, log, start, clock);
- TakeOverRules.complete(context, start.group().term(), speculative);
+    TakeOverRules.complete(context, start.group().term(), speculative);
     this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, log, speculative);
     this.deferred =
@@ -121,7 +121,7 @@ final class Sequencer {
         history.onStarted(from);
       }
       case PeerMessage.CutForSequencer(PeerMessage.Cut cut) -> placer.switchOver().onCut(cut);
- case PeerMessage.Pins pins -> history.onPins(from, pins);
+      case PeerMessage.Pins pins -> history.onPins(from, pins);
       case PeerMessage.HistoryReport report -> history.onReport(from, report);
       case PeerMessage.Running running -> upgrades.onRunning(from, running);
       case PeerMessage.Report report -> {
@@ -399,8 +399,8 @@ final class Sequencer {
       case Admin.Allocate(int pages) -> placer.pages().allocate(new Request.Allocate(0, pages));
       case Admin.AddNode add -> placer.membership().addNode(add);
       case Admin.AddMirror add -> placer.membership().addMirror(add);
- case Admin.SwitchOver(int node) -> placer.switchOver().request(node);
- case Admin.SetMaintenance(int node, long millis) ->
+      case Admin.SwitchOver(int node) -> placer.switchOver().request(node);
+      case Admin.SetMaintenance(int node, long millis) ->
           placer.membership().setMaintenance(node, millis);
       case Admin.MoveNodes move -> placer.membership().moveNodes(move.nodes());
       case Admin.DrainNode drain -> placer.membership().drainNode(drain.node());

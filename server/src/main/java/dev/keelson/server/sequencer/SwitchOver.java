@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Swaps the sites with no loss. It turns commits away, which their clients send again, until the
- * second site has the last one. Then the mirrors become the replicas, and {@link VoterPlanner} moves
- * the votes after them.
+ * second site has the last one. Then the mirrors become the replicas, and {@link VoterPlanner}
+ * moves the votes after them.
  */
 final class SwitchOver {
   private static final Refused HOLDING =
@@ -59,7 +59,8 @@ final class SwitchOver {
         || topology.mirrorShards().stream()
             .anyMatch(shard -> shard.replicas().size() < topology.fewestCopies())) {
       return invalid(
-          "The second site does not have %d copies of every shard".formatted(topology.fewestCopies()));
+          "The second site does not have %d copies of every shard"
+              .formatted(topology.fewestCopies()));
     } else if (cut == null || log.voters().stream().anyMatch(topology::isMirror)) {
       return new Refused(Reason.UNAVAILABLE, "The last change of leader or site is not over");
     } else if (!cut.isReady()

@@ -1,23 +1,30 @@
 package dev.keelson.server.sequencer;
 
-import java.util.List;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Placement;
+import java.util.List;
 
-/** Reads and changes one site's part of the topology, as it will be once the leader's proposals commit. */
+/**
+ * Reads and changes one site's part of the topology, as it will be once the leader's proposals
+ * commit.
+ */
 final class TopologyEditor {
-  enum Site { MAIN, SECOND }
+  enum Site {
+    MAIN,
+    SECOND
+  }
 
   private final Site site;
- private final SpeculativeState speculative;
+  private final SpeculativeState speculative;
   private final DeferredCommits deferred;
   private final Runnable onRearranged;
   private final Ledger ledger;
 
-  TopologyEditor(Site site, SpeculativeState speculative, DeferredCommits deferred, Runnable onRearranged) {
- this.site = site;
+  TopologyEditor(
+      Site site, SpeculativeState speculative, DeferredCommits deferred, Runnable onRearranged) {
+    this.site = site;
     this.speculative = speculative;
     this.deferred = deferred;
     this.onRearranged = onRearranged;

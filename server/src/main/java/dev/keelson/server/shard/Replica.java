@@ -1,6 +1,5 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.server.wire.Topology;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Ids;
@@ -24,6 +23,7 @@ import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.ShardsImage;
 import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -693,7 +693,7 @@ final class Replica {
   }
 
   private void addBorrowed(Version version) {
- borrowedThrough = Math.max(borrowedThrough, version.number());
+    borrowedThrough = Math.max(borrowedThrough, version.number());
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());

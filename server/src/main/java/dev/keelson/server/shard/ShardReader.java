@@ -1,6 +1,5 @@
 package dev.keelson.server.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistorySources;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a read answered by some replica of a shard: this node's first, then another whenever one
@@ -134,7 +134,8 @@ public final class ShardReader implements HistorySources {
 
   @Override
   public boolean isOneLeaving(int shard) {
-    Topology topology = feed.ledger().topology().siteOf(context.node()); return topology.hasShard(shard)
+    Topology topology = feed.ledger().topology().siteOf(context.node());
+    return topology.hasShard(shard)
         ? !topology.shards().get(shard).formerReplicas().isEmpty()
         : topology.stayingNodes() < topology.nodes().size();
   }

@@ -1,8 +1,8 @@
 package dev.keelson.server.wire;
 
-import static dev.keelson.protocol.FormatVersion.V0_7;
 import static dev.keelson.protocol.FormatVersion.V0_5;
 import static dev.keelson.protocol.FormatVersion.V0_6;
+import static dev.keelson.protocol.FormatVersion.V0_7;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;

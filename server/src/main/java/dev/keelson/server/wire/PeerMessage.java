@@ -1,9 +1,9 @@
 package dev.keelson.server.wire;
 
-import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;

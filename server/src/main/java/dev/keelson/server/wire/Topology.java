@@ -213,7 +213,11 @@ public record Topology(
     return isMirror(node)
         ? withMirrors(mirrors().without(node))
         : new Topology(
-            nodes.stream().filter(other -> other.id != node).toList(), shards, replication, mirrorNodes, mirrorShards);
+            nodes.stream().filter(other -> other.id != node).toList(),
+            shards,
+            replication,
+            mirrorNodes,
+            mirrorShards);
   }
 
   public boolean hasMirrors() {
@@ -245,7 +249,9 @@ public record Topology(
         nodes, shards, replication, site.nodes, site.nodes.isEmpty() ? List.of() : site.shards);
   }
 
-  /** The topology in which this node's site is the one that {@code nodes} and {@code shards} show. */
+  /**
+   * The topology in which this node's site is the one that {@code nodes} and {@code shards} show.
+   */
   public Topology siteOf(int node) {
     return isMirror(node) ? mirrors() : this;
   }
@@ -257,7 +263,12 @@ public record Topology(
       int version = Math.max(mirror.version, shards.get(promoted.size()).version) + 1;
       promoted.add(
           new Placement(
-              version, mirror.replicas, mirror.joining, mirror.leaving, commitNumber, mirror.donors));
+              version,
+              mirror.replicas,
+              mirror.joining,
+              mirror.leaving,
+              commitNumber,
+              mirror.donors));
     }
     return new Topology(mirrorNodes, promoted, replication, nodes, shards);
   }

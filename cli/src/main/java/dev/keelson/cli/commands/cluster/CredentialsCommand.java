@@ -1,6 +1,5 @@
 package dev.keelson.cli.commands.cluster;
 
-import dev.keelson.cli.console.SecondSiteNews;
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.commands.ConnectionOptions;
@@ -8,6 +7,7 @@ import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
+import dev.keelson.cli.console.SecondSiteNews;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
@@ -274,7 +274,7 @@ public final class CredentialsCommand {
       }
       Reply.Described database = revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
- SecondSiteNews.ofRevocation(options, out());
+      SecondSiteNews.ofRevocation(options, out());
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");
       }

@@ -87,7 +87,8 @@ final class MembershipChanges {
    */
   int enrol(@Nullable NodeLocation location, Health.@Nullable Member outgoing) throws IOException {
     if (location != null && local == null) {
-      return enrolAt(location, outgoing == null ? "" : outgoing.zone(), outgoing != null && outgoing.mirror());
+      return enrolAt(
+          location, outgoing == null ? "" : outgoing.zone(), outgoing != null && outgoing.mirror());
     } else if (location == null && local != null) {
       int node =
           UnfinishedChange.resume(local, outgoing == null ? 0 : outgoing.node(), revokedNodes());
@@ -107,7 +108,8 @@ final class MembershipChanges {
     return enrolAt(location, "", true);
   }
 
-  private int enrolAt(NodeLocation location, String usualZone, boolean isMirror) throws IOException {
+  private int enrolAt(NodeLocation location, String usualZone, boolean isMirror)
+      throws IOException {
     Health health = health();
     Optional<Health.Member> already =
         health.nodes().stream().filter(one -> location.isAt(one.address())).findFirst();
@@ -265,7 +267,10 @@ final class MembershipChanges {
       return false;
     }
     IntSummaryStatistics replicas =
-        health.nodes().stream().filter(one -> !one.mirror()).mapToInt(Health.Member::replicas).summaryStatistics();
+        health.nodes().stream()
+            .filter(one -> !one.mirror())
+            .mapToInt(Health.Member::replicas)
+            .summaryStatistics();
     return (health.settled() && replicas.getMax() - replicas.getMin() <= 1)
         || System.nanoTime() - lastMoveNanos > QUIET.toNanos();
   }

@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "switch-over",
-    description = "Make the second site the main one, and the main one its mirror. Nothing is lost.",
+    description =
+        "Make the second site the main one, and the main one its mirror. Nothing is lost.",
     footer =
         """
 
@@ -22,7 +23,9 @@ import picocli.CommandLine.Parameters;
 public final class SwitchOverCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
-  @Parameters(paramLabel = "NODE", description = "The number of any node of the site that is to serve.")
+  @Parameters(
+      paramLabel = "NODE",
+      description = "The number of any node of the site that is to serve.")
   int node;
 
   @Override
@@ -30,7 +33,8 @@ public final class SwitchOverCommand extends Subcommand {
     ClientOptions cluster = connection.clientOptions();
     Health before = progress().await(cluster, cluster.timeout(), now -> now.leader() != 0);
     if (before.leader() == 0) {
-      throw new CommandException(before.summary() + " If the main site is lost, see `keelson take-over`.");
+      throw new CommandException(
+          before.summary() + " If the main site is lost, see `keelson take-over`.");
     }
     ClientOptions both =
         connection.clientOptionsFor(before.nodes().stream().map(Health.Member::address).toList());
@@ -42,7 +46,8 @@ public final class SwitchOverCommand extends Subcommand {
     out().println();
     StatusCommand.print(after, out());
     if (!isDone(after)) {
-      throw new CommandException("The switch-over is unfinished. Keep both sites running, and run this again.");
+      throw new CommandException(
+          "The switch-over is unfinished. Keep both sites running, and run this again.");
     }
     return 0;
   }
@@ -50,7 +55,8 @@ public final class SwitchOverCommand extends Subcommand {
   private boolean isDone(Health health) {
     return health.node(node).filter(one -> !one.mirror()).isPresent()
         && health.nodes().stream().noneMatch(one -> one.mirror() && one.voter())
-        && health.node(health.leader())
+        && health
+            .node(health.leader())
             .filter(one -> one.measures().getOrDefault("mirror_ready", 0L) == 1)
             .isPresent();
   }

@@ -1,6 +1,5 @@
 package dev.keelson.cli.commands.data;
 
-import dev.keelson.cli.console.SecondSiteNews;
 import static dev.keelson.cli.console.Printable.printable;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -8,6 +7,7 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.SecondSiteNews;
 import dev.keelson.cli.console.TextTable;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Database;
@@ -51,7 +51,7 @@ public final class BaselineCommand {
         Baseline kept = at == null ? history.keep(name) : history.keep(name, at.commitIn(history));
         out().printf("Commit %d is kept as \"%s\".%n", kept.commit(), printable(name));
       }
- SecondSiteNews.ofBaseline(connection.clientOptions(), out());
+      SecondSiteNews.ofBaseline(connection.clientOptions(), out());
       return 0;
     }
   }

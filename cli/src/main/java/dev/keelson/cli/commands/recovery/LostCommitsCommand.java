@@ -1,10 +1,9 @@
 package dev.keelson.cli.commands.recovery;
 
-import java.nio.file.Files;
-import java.io.StringWriter;
-import java.io.Writer;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static dev.keelson.cli.console.Printable.printable;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -16,6 +15,9 @@ import dev.keelson.server.core.LaterCommits;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.node.disk.StoppedDisk;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import static dev.keelson.cli.console.Printable.printable;
 
 @Command(
     name = "lost-commits",
@@ -46,7 +47,8 @@ public final class LostCommitsCommand extends Subcommand {
       names = "--after",
       required = true,
       paramLabel = "COMMIT",
-      description = "The commit that the second site took over from, as `take-over` and `log` show.")
+      description =
+          "The commit that the second site took over from, as `take-over` and `log` show.")
   long after;
 
   @Option(
@@ -71,7 +73,9 @@ public final class LostCommitsCommand extends Subcommand {
       }
       return report(
           new LaterCommits(
-              disks.stream().map(disk -> new Salvage.Remains(disk.recovered(), disk.history())).toList(),
+              disks.stream()
+                  .map(disk -> new Salvage.Remains(disk.recovered(), disk.history()))
+                  .toList(),
               after));
     } catch (Salvage.Impossible e) {
       throw new CommandException(String.valueOf(e.getMessage()));
@@ -105,10 +109,13 @@ public final class LostCommitsCommand extends Subcommand {
   }
 
   private void print(long number, CommitRecord commit) {
-    out().printf(
+    out()
+        .printf(
             "%d  %s  %s  wrote %d, deleted %d%s%n",
             number,
-            commit.millis() == CommitRecord.UNDATED ? "undated" : Moment.print(Instant.ofEpochMilli(commit.millis())),
+            commit.millis() == CommitRecord.UNDATED
+                ? "undated"
+                : Moment.print(Instant.ofEpochMilli(commit.millis())),
             printable(commit.author()),
             commit.written().length,
             commit.deleted().length,

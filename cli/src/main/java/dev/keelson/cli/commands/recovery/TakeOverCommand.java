@@ -32,7 +32,9 @@ import picocli.CommandLine.Option;
 public final class TakeOverCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
-  @Option(names = "--accept-loss", description = "Go ahead, and lose the commits that only the main site has.")
+  @Option(
+      names = "--accept-loss",
+      description = "Go ahead, and lose the commits that only the main site has.")
   boolean acceptsLoss;
 
   @Override
@@ -41,7 +43,8 @@ public final class TakeOverCommand extends Subcommand {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       TakeOverRun run = admin.takeOver();
       switch (run.plan()) {
-        case TakeOverPlan.Objection(String why) -> throw new CommandException(why + " Nothing was done.");
+        case TakeOverPlan.Objection(String why) ->
+            throw new CommandException(why + " Nothing was done.");
         case TakeOverPlan.AlreadyMain(long takeOvers) when takeOvers == 0 ->
             throw new CommandException(
                 "Only nodes of the main site answer. Give the second site's addresses as --cluster.");
@@ -71,14 +74,19 @@ public final class TakeOverCommand extends Subcommand {
 
   private void describe(TakeOverPlan.Ready plan) {
     MirrorState.Held held = plan.candidate().held();
-    out().printf(
+    out()
+        .printf(
             "The second site has everything through commit %d%s.%n",
             held.commit(),
-            held.datedMillis() == CommitRecord.UNDATED ? "" : ", as of " + Instant.ofEpochMilli(held.datedMillis()));
-    out().printf(
+            held.datedMillis() == CommitRecord.UNDATED
+                ? ""
+                : ", as of " + Instant.ofEpochMilli(held.datedMillis()));
+    out()
+        .printf(
             "It has heard of %d later commits, whose values it lacks. They will be lost.%n",
             plan.seenCommit() - held.commit());
-    out().printf(
+    out()
+        .printf(
             "It has not heard the main site for at least %d s. Whatever that has done since will be lost too.%n",
             plan.quietMillis() / 1000);
   }
@@ -90,13 +98,16 @@ public final class TakeOverCommand extends Subcommand {
       if (all.isEmpty()) {
         throw new CommandException("The old main site answers again. Stop it, and run this again.");
       }
-      out().printf(
+      out()
+          .printf(
               "The site took over from commit %d, and commits go on from %d.%n"
                   + "Keep the old site's data folders. `keelson lost-commits` lists what only they have.%n",
               all.getLast().lastKept(), all.getLast().resumedAt());
     } catch (UnavailableException e) {
       throw new CommandException(
-          "The site does not serve yet: " + e.getMessage() + " Run this again, or see `keelson status`.");
+          "The site does not serve yet: "
+              + e.getMessage()
+              + " Run this again, or see `keelson status`.");
     }
   }
 }

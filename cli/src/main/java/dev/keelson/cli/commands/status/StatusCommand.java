@@ -151,7 +151,7 @@ public final class StatusCommand extends Subcommand {
     }
     TextTable.print(rows, out);
     printSecondSite(health, out);
- printHistory(health, out);
+    printHistory(health, out);
     print(health.releases(), out);
   }
 

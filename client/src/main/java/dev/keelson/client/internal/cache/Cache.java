@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.protocol.Version;
-import java.util.ArrayDeque;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -293,14 +293,17 @@ public final class Cache {
     return next;
   }
 
-  /** Adds a page of the cache file or of the last cache, without what a take-over has lost of it. */
+  /**
+   * Adds a page of the cache file or of the last cache, without what a take-over has lost of it.
+   */
   public void restore(long id, long verified, long known, long lost, List<Version> versions) {
     long later = 0;
     for (Version version : versions) {
       later |= version.number() > sharedThrough ? Ids.bit(version.id()) : 0;
     }
     if (later == 0 || (known & ~later) != 0) {
-      updates.restore(id, Math.min(verified, sharedThrough), known & ~later, lost | later, versions);
+      updates.restore(
+          id, Math.min(verified, sharedThrough), known & ~later, lost | later, versions);
     }
   }
 

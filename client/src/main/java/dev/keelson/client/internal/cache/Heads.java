@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.cache;
 
-import java.util.ArrayList;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 

@@ -30,7 +30,7 @@ final class AnswerApplier {
   private final Counters counters;
   private final List<Session.Participant> participants;
   final LossNotices losses;
- private volatile Cache cache;
+  private volatile Cache cache;
   private volatile long movedAtNanos;
 
   AnswerApplier(
@@ -60,7 +60,7 @@ final class AnswerApplier {
     this.counters = counters;
     this.participants = participants;
     this.cache = cache;
- losses = new LossNotices(platform);
+    losses = new LossNotices(platform);
   }
 
   Cache cache() {
@@ -148,9 +148,11 @@ final class AnswerApplier {
       return;
     }
     boolean isOwn = welcome.identity() == cache.identity();
-    boolean hasLostCommits = isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
+    boolean hasLostCommits =
+        isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
     if (cache.identity() != 0 && (hasLostCommits || !(isOwn && welcome.trusted()))) {
-      cache = cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
+      cache =
+          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }
     if (cache.identity() == 0) {
       cache.moveTo(welcome.identity(), changes.epoch(), changes.through());

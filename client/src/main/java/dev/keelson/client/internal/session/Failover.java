@@ -66,7 +66,7 @@ final class Failover {
   private final Standby.Factory standbys;
   private final ParallelDials dials;
   private final SiteFinder sites;
- private final SecondSiteProbe secondSite;
+  private final SecondSiteProbe secondSite;
   private @Nullable Standby standby;
   private boolean usesSites = true;
 
@@ -109,7 +109,7 @@ final class Failover {
     standbys = new Standby.Factory(dialer, guard, liveness, this::considerMoving);
     dials = new ParallelDials(standbys, gateways, options);
     sites = new SiteFinder(dialer, guard, roundTrips, this::onSiteFound);
- secondSite = new SecondSiteProbe(dialer, guard, gateways, handshake, this::onSecondSiteServing);
+    secondSite = new SecondSiteProbe(dialer, guard, gateways, handshake, this::onSecondSiteServing);
   }
 
   void neverUseSite() {
@@ -166,7 +166,9 @@ final class Failover {
         gateways.turnTo(from.address); // Asking again while they run saves a round trip.
         dials.reset(); // An earlier dial that took over would cost one.
       }
-      drop(from, objection, false); return false; }
+      drop(from, objection, false);
+      return false;
+    }
     gateways.setMirrors(welcome.mirrors());
     if (gateways.prefersAnother(from.address, welcome.gateways())) {
       drop(from, "it was only asked for the other nodes", false);
@@ -178,7 +180,7 @@ final class Failover {
   /** The cache has taken in the welcome that was accepted. */
   void onOpened(Connection from, Reply.Welcome welcome) {
     from.open = true;
- secondSite.stop();
+    secondSite.stop();
     dials.reset();
     denial = null;
     strangers.clear();
@@ -204,7 +206,7 @@ final class Failover {
       prepareToMove(redirect.address(), Motive.REFERRED);
     } else if (reply instanceof Reply.Members members && from.open) {
       gateways.setMirrors(members.mirrors());
- learn(from, members.gateways());
+      learn(from, members.gateways());
     }
     considerMoving();
   }
@@ -317,7 +319,7 @@ final class Failover {
     handshake.closeProbes();
     dials.reset();
     sites.endSearch();
- secondSite.stop();
+    secondSite.stop();
     if (guard.current() instanceof Connection current) {
       drop(current, "the client was closed", false);
     }

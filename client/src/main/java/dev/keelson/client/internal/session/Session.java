@@ -1,11 +1,11 @@
 package dev.keelson.client.internal.session;
 
-import dev.keelson.client.LostCommits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;

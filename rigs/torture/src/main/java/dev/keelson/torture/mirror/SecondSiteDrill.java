@@ -39,8 +39,8 @@ import java.util.stream.Stream;
 
 /**
  * Gives a cluster under load a second site 80 ms away, disturbs the link, switches over and back,
- * destroys the main site, takes over, and makes the old site a mirror again. It prints what each step
- * cost, and judges only what is promised.
+ * destroys the main site, takes over, and makes the old site a mirror again. It prints what each
+ * step cost, and judges only what is promised.
  */
 public final class SecondSiteDrill {
   private static final int NODES = 3;
@@ -108,7 +108,10 @@ public final class SecondSiteDrill {
     disturbLink(new Effect.Narrow(20), "with a link of 20 kB/s");
     switchOver(far);
     switchOver(yard);
-    tellers.forEach(teller -> teller.failures.forEach(e -> violations.add("A call failed before the disaster: " + e)));
+    tellers.forEach(
+        teller ->
+            teller.failures.forEach(
+                e -> violations.add("A call failed before the disaster: " + e)));
     TakeOver takeOver = loseMainSite();
     meetOldSite(takeOver);
     switchOver(yard);
@@ -120,13 +123,18 @@ public final class SecondSiteDrill {
       LongStream.Builder all = LongStream.builder();
       for (int batch = 0; batch < ACCOUNTS / 1000; batch++) {
         database
-            .update(tx -> Stream.generate(() -> tx.create(new byte[Teller.VALUE_BYTES])).limit(1000).toList())
+            .update(
+                tx ->
+                    Stream.generate(() -> tx.create(new byte[Teller.VALUE_BYTES]))
+                        .limit(1000)
+                        .toList())
             .forEach(all::add);
       }
       accounts = all.build().toArray();
     }
     while (tellers.size() < TELLERS) {
-      ClientOptions options = optionsFor(yard).withName("teller-" + tellers.size()).withCacheBytes(32 << 20);
+      ClientOptions options =
+          optionsFor(yard).withName("teller-" + tellers.size()).withCacheBytes(32 << 20);
       tellers.add(new Teller(options, accounts, violations::add, random.nextLong()));
     }
   }
@@ -174,7 +182,12 @@ public final class SecondSiteDrill {
   }
 
   private long[] latenciesSince(long nanos) {
-    long[] all = transfers().filter(one -> one.endedNanos() - nanos > 0).mapToLong(one -> one.endedNanos() - one.beganNanos()).sorted().toArray();
+    long[] all =
+        transfers()
+            .filter(one -> one.endedNanos() - nanos > 0)
+            .mapToLong(one -> one.endedNanos() - one.beganNanos())
+            .sorted()
+            .toArray();
     if (all.length == 0) {
       throw new CommandException("Nothing commits");
     }
@@ -186,7 +199,9 @@ public final class SecondSiteDrill {
     demand(0, "switch-over", clusterOption(cluster.nodes()), site.getFirst().toString());
     awaitHealth();
     long[] nanos = latenciesSince(began);
-    log.printf("second site: switched over to nodes %s, and the slowest commit took %d ms%n", site, nanos[nanos.length - 1] / 1_000_000);
+    log.printf(
+        "second site: switched over to nodes %s, and the slowest commit took %d ms%n",
+        site, nanos[nanos.length - 1] / 1_000_000);
   }
 
   private TakeOver loseMainSite() throws InterruptedException {
@@ -202,7 +217,9 @@ public final class SecondSiteDrill {
     List<ClientStats> before = tellers.stream().map(teller -> teller.database.stats()).toList();
     long orderedNanos = System.nanoTime();
     log.print(demand(0, "take-over", "--accept-loss", clusterOption(far)));
-    await("commits at the second site", () -> tellers.stream().allMatch(teller -> teller.lastCommit() > TakeOver.FEWEST_SKIPPED));
+    await(
+        "commits at the second site",
+        () -> tellers.stream().allMatch(teller -> teller.lastCommit() > TakeOver.FEWEST_SKIPPED));
     long backNanos = System.nanoTime();
     long misses = 0;
     for (int i = 0; i < TELLERS; i++) {
@@ -220,7 +237,8 @@ public final class SecondSiteDrill {
     log.printf(
         "second site: the take-over lost %d commits, of the last %d ms. All workstations committed %d ms after the command, and missed at most %d of %d cached objects%n",
         lostBy(takeOver).count(),
-        lostBy(takeOver).mapToLong(one -> lostNanos - one.endedNanos()).reduce(0, Math::max) / 1_000_000,
+        lostBy(takeOver).mapToLong(one -> lostNanos - one.endedNanos()).reduce(0, Math::max)
+            / 1_000_000,
         (backNanos - orderedNanos) / 1_000_000,
         misses,
         ACCOUNTS);
@@ -236,7 +254,9 @@ public final class SecondSiteDrill {
     yard.forEach(cluster::start);
     await("the old site to halt", () -> yard.stream().noneMatch(cluster::isRunning));
     Path export = folder.resolve("lost.jsonl");
-    List<String> command = new ArrayList<>(List.of("lost-commits", "--after=" + takeOver.lastKept(), "--out=" + export));
+    List<String> command =
+        new ArrayList<>(
+            List.of("lost-commits", "--after=" + takeOver.lastKept(), "--out=" + export));
     yard.forEach(node -> command.add(cluster.dataFolder(node).toString()));
     demand(0, command.toArray(String[]::new));
     String exported = Files.readString(export);
@@ -256,22 +276,33 @@ public final class SecondSiteDrill {
       teller.stop();
     }
     try (Database fresh = Database.connect(optionsFor(yard))) {
-      List<byte[]> values = fresh.read(view -> view.getMany(accounts).stream().map(Objects::requireNonNull).toList());
-      Set<Long> lostTokens = lostBy(takeOver).map(Teller.Transfer::token).collect(Collectors.toSet());
+      List<byte[]> values =
+          fresh.read(view -> view.getMany(accounts).stream().map(Objects::requireNonNull).toList());
+      Set<Long> lostTokens =
+          lostBy(takeOver).map(Teller.Transfer::token).collect(Collectors.toSet());
       if (values.stream().map(Teller::tokenOf).anyMatch(lostTokens::contains)) {
         violations.add("A write that the take-over lost is in the database");
       }
-      Map<Long, List<Long>> written = fresh.history().commitsAfter(0).collect(Collectors.toMap(Commit::number, Commit::written));
+      Map<Long, List<Long>> written =
+          fresh
+              .history()
+              .commitsAfter(0)
+              .collect(Collectors.toMap(Commit::number, Commit::written));
       transfers()
           .filter(one -> !isLost(one, takeOver))
-          .filter(one -> !written.getOrDefault(one.commit(), List.of()).containsAll(List.of(one.from(), one.to())))
+          .filter(
+              one ->
+                  !written
+                      .getOrDefault(one.commit(), List.of())
+                      .containsAll(List.of(one.from(), one.to())))
           .findAny()
           .ifPresent(one -> violations.add("An acknowledged commit is missing: " + one));
       for (Teller teller : tellers) {
         if (!Arrays.deepEquals(teller.audit().toArray(), values.toArray())) {
           violations.add("A workstation's cache differs from the database");
         }
-        if (teller.transfers.stream().anyMatch(one -> isLost(one, takeOver)) == teller.losses.isEmpty()) {
+        if (teller.transfers.stream().anyMatch(one -> isLost(one, takeOver))
+            == teller.losses.isEmpty()) {
           violations.add("A workstation was told " + teller.losses + " of its lost commits");
         }
       }
@@ -293,7 +324,8 @@ public final class SecondSiteDrill {
 
   private void awaitHealth() {
     try (Survey survey = new Survey(optionsFor(cluster.nodes()))) {
-      Health health = Waiting.poll(PATIENCE, survey::take, now -> now.isHealthy() && now.activity().isEmpty());
+      Health health =
+          Waiting.poll(PATIENCE, survey::take, now -> now.isHealthy() && now.activity().isEmpty());
       if (!health.isHealthy()) {
         throw new CommandException(health.summary());
       }

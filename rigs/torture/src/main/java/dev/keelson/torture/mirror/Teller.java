@@ -57,7 +57,9 @@ final class Teller implements AutoCloseable {
 
   /** Reads all accounts, mostly from the cache. A mix of two histories would not add up. */
   List<byte[]> audit() {
-    List<byte[]> values = database.read(view -> view.getMany(accounts).stream().map(Objects::requireNonNull).toList());
+    List<byte[]> values =
+        database.read(
+            view -> view.getMany(accounts).stream().map(Objects::requireNonNull).toList());
     long sum = values.stream().mapToLong(value -> ByteBuffer.wrap(value).getLong()).sum();
     if (sum != 0) {
       violations.accept("A workstation saw accounts that add up to " + sum);
@@ -114,6 +116,7 @@ final class Teller implements AutoCloseable {
 
   private static void add(Transaction tx, long account, long amount, long token) {
     long balance = ByteBuffer.wrap(Objects.requireNonNull(tx.get(account))).getLong();
-    tx.put(account, ByteBuffer.allocate(VALUE_BYTES).putLong(balance + amount).putLong(token).array());
+    tx.put(
+        account, ByteBuffer.allocate(VALUE_BYTES).putLong(balance + amount).putLong(token).array());
   }
 }

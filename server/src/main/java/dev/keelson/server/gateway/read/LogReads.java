@@ -1,14 +1,13 @@
 package dev.keelson.server.gateway.read;
 
-import org.jspecify.annotations.Nullable;
-import dev.keelson.protocol.Version;
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
+import dev.keelson.protocol.Version;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.history.CommitLog;
@@ -24,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers questions about the log of commits or an object's versions, from any node that has that

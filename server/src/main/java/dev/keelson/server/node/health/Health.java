@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  *     nodes, copies or zones ever to be.
  * @param database its identity in hexadecimal, or empty if no node that answered has joined one
  * @param leader the sequencer's leader, or 0 if none answered
- * @param nodes those of the main site, and then any mirrors. Only the former count for {@code settled}
+ * @param nodes those of the main site, and then any mirrors. Only the former count for {@code
+ *     settled}
  * @param problems in plain words, what keeps it from being healthy
  * @param activity in plain words, the changes under way that need nobody's help
  */
@@ -70,7 +71,7 @@ public record Health(
    * @param waiting what it is waiting for
    * @param slow why the cluster works around it, in one word, or empty
    * @param latencies its histograms, by name
- * @param mirror whether it is at the second site
+   * @param mirror whether it is at the second site
    */
   public record Member(
       int node,
@@ -85,8 +86,9 @@ public record Health(
       List<String> waiting,
       String slow,
       Map<String, Long> measures,
-      Map<String, List<Long>> latencies, boolean mirror) {
- /** Down, waiting, stopping, slow with the reason, or up. */
+      Map<String, List<Long>> latencies,
+      boolean mirror) {
+    /** Down, waiting, stopping, slow with the reason, or up. */
     @JsonProperty
     public String condition() {
       if (!up || !waiting.isEmpty()) {
@@ -296,7 +298,8 @@ public record Health(
         nodes,
         view.shards(),
         problems,
-        activity, UpgradeProgress.of(
+        activity,
+        UpgradeProgress.of(
             view,
             statuses(answers)
                 .filter(one -> one.identity() == view.identity())
@@ -410,7 +413,10 @@ public record Health(
         own != null,
         waiting,
         slow.map(NodeStatus.Slow::reason).orElse(""),
-        measures, latencies, isMirror); }
+        measures,
+        latencies,
+        isMirror);
+  }
 
   private static String elsewhere(int node, NodeStatus view, List<PollAnswer> answers) {
     for (PollAnswer answer : answers) {

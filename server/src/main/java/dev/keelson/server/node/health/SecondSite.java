@@ -36,7 +36,8 @@ final class SecondSite {
             .map(NodeStatus.Shard::shard)
             .toList();
     if (!lacking.isEmpty()) {
-      problems.add("There are not yet %d mirrors of %s.".formatted(copies, Health.some("shard", lacking)));
+      problems.add(
+          "There are not yet %d mirrors of %s.".formatted(copies, Health.some("shard", lacking)));
     }
     return problems;
   }
