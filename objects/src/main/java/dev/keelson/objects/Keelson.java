@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
@@ -356,6 +357,20 @@ public final class Keelson implements AutoCloseable {
    *
    * @see Database#close
    */
+  /**
+   * @see Database#awaitSecondSite
+   */
+  public void awaitSecondSite(long commit) {
+    database.awaitSecondSite(commit);
+  }
+
+  /**
+   * @see Database#onLostCommits
+   */
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    database.onLostCommits(listener);
+  }
+
   @Override
   public void close() {
     database.close();

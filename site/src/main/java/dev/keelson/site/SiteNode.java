@@ -32,7 +32,7 @@ public final class SiteNode implements Session.Participant {
   private static final long CONNECTING_NANOS = 5_000_000_000L;
 
   private final Session session;
-  private final PageStore store;
+  private final SurvivingPages store;
   private final long memoryBytes;
   private final Runnable onRemoved;
   private final Timers timers;
@@ -66,7 +66,7 @@ public final class SiteNode implements Session.Participant {
     Place place = store.place();
     history.moveTo(place.identity(), place.epoch(), place.number());
     this.session = new Session(platform, options, history);
-    this.store = store;
+    this.store = new SurvivingPages(store);
     this.memoryBytes = options.cacheBytes();
     this.onRemoved = onRemoved;
     this.timers = new Timers(platform, this::run);
@@ -135,7 +135,12 @@ public final class SiteNode implements Session.Participant {
   public void onOpened() {
     Cache opened = session.cache();
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
-    if (!opened.equals(history)) {
+    store.setTakeOvers(session.takeOvers());
+    if (!opened.equals(history) && opened.followsTakeOver()) {
+      LOG.warn("The second site has taken over. The cache keeps what is older than the loss");
+      history = opened;
+      startCache(place);
+    } else if (!opened.equals(history)) {
       LOG.warn("The database has another history than the cache, which is therefore erased");
       history = opened;
       erase(place);

@@ -188,7 +188,7 @@ final class SiteNemesis {
             }
           }
         });
-    Supplier<TakeOverPlan> unused = sites.startTakeOver(operator);
+    Supplier<TakeOverPlan> unused = sites.startTakeOver(operator, sites.second());
     for (long waited = 0; struck.isEmpty() && waited < 10 * SECONDS; waited += MILLIS) {
       world.run(MILLIS);
     }

@@ -144,15 +144,14 @@ final class TwoSites {
 
   /** Runs the command once, as `keelson take-over` does. */
   TakeOverPlan takeOver() {
-    TakeOverPlan plan = startTakeOver(cluster.addWorkstation()).get();
+    TakeOverPlan plan = startTakeOver(cluster.addWorkstation(), second).get();
     if (!(plan instanceof TakeOverPlan.Objection)) {
       swap();
     }
     return plan;
   }
 
-  Supplier<TakeOverPlan> startTakeOver(Workstation operator) {
-    ClientOptions options = optionsFor(second);
+  Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site) { ClientOptions options = optionsFor(site);
     return operator.submit(
         () -> {
           try (AdminClient admin = AdminClient.connect(options, operator)) {

@@ -1,5 +1,7 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.replication.Eras;
+import dev.keelson.server.ledger.Ledger;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Reply;
@@ -190,7 +192,10 @@ final class Proposals {
 
   /** The voters are among the nodes, since a new leader's ledger may not know of them yet. */
   private LogEvent.Leading group() {
-    Set<Integer> all = new LinkedHashSet<>(feed.members());
+    Ledger ledger = feed.ledger();
+    // In a take-over the ledger still names the site that is lost.
+    boolean takesOver = Eras.of(term) > ledger.era() && ledger.topology().isMirror(context.node());
+    Set<Integer> all = new LinkedHashSet<>(takesOver ? feed.mirrors() : feed.members());
     all.addAll(raft.voters());
     List<Integer> nodes = new ArrayList<>(all);
     nodes.removeIf(node -> node != context.node() && feed.ledger().isRevoked(node));

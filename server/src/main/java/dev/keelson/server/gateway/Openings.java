@@ -79,7 +79,7 @@ final class Openings implements LedgerView.Listener {
         ledger.isRehearsal(),
         ledger.source(),
         ledger.restoredAt(),
-        feed.members(),
+        feed.everyMember(),
         gateways(),
         ledger.nextPages(),
         List.copyOf(ledger.revoked()),

@@ -58,6 +58,11 @@ final class Sources implements ShardReader.MirrorSources {
     return among.get(Math.floorMod(rotation++, among.size()));
   }
 
+  /** Whether a neighbour has gone past an entry. If it lacks the values, it will not get them. */
+  boolean hasPassed(int node, Tail.Entry entry) {
+    return site.fresh(node) instanceof MirrorProgress progress && progress.held().index() >= entry.index;
+  }
+
   void suspect(int node) {
     suspectedUntil.put(node, context.now() + SUSPICION_MICROS);
   }

@@ -225,7 +225,12 @@ public record Topology(
   }
 
   public boolean isMirror(int node) {
-    return hasMirrors() && mirrorNodes.stream().anyMatch(mirror -> mirror.id == node);
+    for (int i = 0; i < mirrorNodes.size(); i++) {
+      if (mirrorNodes.get(i).id == node) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The nodes of both sites. */

@@ -265,7 +265,7 @@ final class Rivals {
         continue; // It hears nobody, and shows no status.
       }
       NodeStatus status = admin.status(node.address());
-      status.members().stream()
+      status.everyMember().stream()
           .filter(member -> !status.standing().unheard().contains(member.node()))
           .filter(member -> !hasRival(node.log().identity(), member.node()))
           .forEach(member -> heard.add(member.address()));

@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands.recovery;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -89,6 +90,11 @@ public final class TakeOverCommand extends Subcommand {
         .printf(
             "It has not heard the main site for at least %d s. Whatever that has done since will be lost too.%n",
             plan.quietMillis() / 1000);
+    for (Request.Admin.Address member : plan.candidate().site()) {
+      if (plan.nodes().stream().noneMatch(one -> one.node() == member.node())) {
+        out().printf("Node %d takes no part. It joins later, or halts and needs an empty data folder.%n", member.node());
+      }
+    }
   }
 
   /** Only a node of the new main site opens a session, and then only with a quorum. */

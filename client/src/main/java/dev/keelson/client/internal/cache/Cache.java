@@ -169,6 +169,11 @@ public final class Cache {
     return isVoid;
   }
 
+  /** Whether it replaced a cache whose history it shares up to a take-over. */
+  public boolean followsTakeOver() {
+    return sharedThrough != Long.MAX_VALUE;
+  }
+
   public long identity() {
     return identity;
   }

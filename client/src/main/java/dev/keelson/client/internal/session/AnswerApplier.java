@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.session;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
@@ -32,6 +33,9 @@ final class AnswerApplier {
   final LossNotices losses;
   private volatile Cache cache;
   private volatile long movedAtNanos;
+
+ /** As of the last session's start. */
+ List<TakeOver> takeOvers = List.of();
 
   AnswerApplier(
       Platform platform,
@@ -147,7 +151,8 @@ final class AnswerApplier {
     if (!failover.accept(from, welcome, changes.through(), cache.identity() == 0)) {
       return;
     }
-    boolean isOwn = welcome.identity() == cache.identity();
+    takeOvers = welcome.takeOvers();
+ boolean isOwn = welcome.identity() == cache.identity();
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
     if (cache.identity() != 0 && (hasLostCommits || !(isOwn && welcome.trusted()))) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.session;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -156,6 +157,11 @@ public final class Session {
     try (var held = lock()) {
       participants.add(participant);
     }
+  }
+
+  /** The database's, oldest first. Needs the client's lock. */
+  public List<TakeOver> takeOvers() {
+    return answers.takeOvers;
   }
 
   public void onLostCommits(Consumer<LostCommits> listener) {

@@ -1,0 +1,474 @@
+package dev.keelson.simulation;
+
+import dev.keelson.client.Claim;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Commit;
+import dev.keelson.client.CommitLostException;
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.LostCommits;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
+import dev.keelson.server.core.LaterCommits;
+import dev.keelson.server.core.Salvage;
+import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.SiteMachine;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.World;
+import dev.keelson.simulation.world.Wreck;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+/** Mirrors 80 ms away: what they cost, what a take-over keeps, and who may serve afterwards. */
+class SecondSiteTest {
+  private static final long ROUND_TRIP = 80 * MILLIS;
+  private static final int PART_BYTES = 2000;
+
+  private final Scene scene = new Scene(cluster -> cluster.found(4, 3, 3), 64 << 10);
+  private final World world = scene.world;
+  private final Cluster cluster = scene.cluster;
+  private final TwoSites sites = new TwoSites(cluster, ROUND_TRIP);
+  private final List<Machine> yard = sites.main();
+  private final User ann = connect(options -> options);
+  private final long counter = ann.create(1)[0];
+
+  @TempDir Path folder;
+
+  @Test
+  void eachValueCrossesTheLinkOnceInTheFirstCopyAndAfterwards() {
+    int bytes = createParts(200).length * PART_BYTES;
+    long[] crossed = {0};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (from <= yard.size() && to > yard.size() && message instanceof PeerMessage.ReadResult result) {
+              crossed[0] += PeerMessage.ReadResult.valueBytes(result.versions());
+            }
+            return true;
+          }
+        });
+    addSecondSite();
+    assertThat(crossed[0]).isBetween((long) bytes, bytes * 3L / 2);
+
+    crossed[0] = 0;
+    createParts(200);
+    sites.awaitMirrored();
+
+    assertThat(crossed[0]).isBetween((long) bytes, bytes * 11L / 10);
+  }
+
+  @Test
+  void commitsGoOnAndStayAtTheMainSiteWhileTheLinkIsCutAndTheLagShows() {
+    addSecondSite();
+    long mirrored = sites.measure("mirrored_commit");
+    sites.cutLink(Network.Cut.STALLS);
+
+    long commit = ann.increment(counter);
+    world.run(6 * SECONDS);
+
+    assertThat(sites.measure("mirrored_commit")).isEqualTo(mirrored).isLessThan(commit);
+    assertThat(sites.measure("mirror_ready")).isZero();
+    assertThat(sites.measure("mirror_lag_millis")).isGreaterThan(5000);
+    assertThatExceptionOfType(UnavailableException.class).isThrownBy(() -> awaitSecondSite(ann, commit));
+    sites.mendLink();
+    awaitSecondSite(ann, commit);
+  }
+
+  @Test
+  void aMirrorServesNoWorkstation() {
+    addSecondSite();
+
+    assertThat(scene.ask(new Probe(cluster.addWorkstation(), sites.second().getFirst(), "bob"), new Request.Open(0, 0, 0)))
+        .isInstanceOfSatisfying(Reply.Refused.class, refusal -> assertThat(refusal.message()).contains("mirror"));
+  }
+
+  @Test
+  void noMirrorAppliesACommitWhoseValuesItsSiteLacks() {
+    addSecondSite();
+    long kept = ann.increment(counter);
+    awaitSecondSite(ann, kept);
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.ReadResult) || from > yard.size() || to <= yard.size();
+          }
+        });
+    createParts(100);
+    world.run(2 * SECONDS);
+
+    assertThat(sites.second()).allMatch(mirror -> mirror.status().commitNumber() == kept);
+    yard.forEach(Machine::crash);
+    assertThat(sites.takeOver()).isInstanceOfSatisfying(TakeOverPlan.Ready.class, plan -> {
+      assertThat(plan.candidate().held().commit()).isEqualTo(kept);
+      assertThat(plan.seenCommit()).isGreaterThan(kept);
+    });
+    assertThat(ann.read(counter)).isEqualTo(1);
+  }
+
+  @Test
+  void aTakeOverIsRefusedWhileTheMainSiteAnswersTheMirrorsOrTheOperator() {
+    addSecondSite();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+    Machine mirror = sites.second().getFirst();
+    var leave = new Request.Admin.LeaveMainSite(mirror.status().identity(), Eras.firstTerm(1));
+    assertThat(scene.ask(new Probe(cluster.addWorkstation(), mirror, "admin"), leave)).isInstanceOf(Reply.Refused.class);
+
+    sites.cutLink(Network.Cut.DROPS);
+    world.run(5 * SECONDS);
+
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+    sites.mendLink();
+    sites.awaitMirrored();
+  }
+
+  @Test
+  void aWorkstationKeepsItsCacheWithoutWhatWasLostAndIsTold() {
+    addSecondSite();
+    long[] parts = createParts(200);
+    readAll(ann, parts);
+    List<LostCommits> told = listen(ann);
+    long kept = ann.increment(counter);
+    long lost = loseMainSiteAfter(() -> ann.increment(counter));
+    long received = ann.call(db -> db.stats().bytesReceived());
+
+    assertThat(ann.read(counter)).isEqualTo(1);
+    readAll(ann, parts);
+
+    assertThat(ann.call(db -> db.stats().bytesReceived()) - received).isLessThan(5 * PART_BYTES);
+    scene.await("notice", () -> !told.isEmpty());
+    assertThat(told).containsExactly(new LostCommits(kept, lost));
+    assertThatExceptionOfType(CommitLostException.class).isThrownBy(() -> awaitSecondSite(ann, lost));
+    assertThatExceptionOfType(SnapshotTooOldException.class).isThrownBy(() -> ann.call(db -> db.history().asOf(lost)));
+    assertThat(ann.increment(counter)).isGreaterThan(lost + TakeOver.FEWEST_SKIPPED / 2);
+  }
+
+  @Test
+  void soDoesAProgramThatStartsAgainWithItsCacheFile() {
+    addSecondSite();
+    long[] parts = createParts(200);
+    UnaryOperator<ClientOptions> withFile = options -> options.withCacheFile(folder.resolve("cache"));
+    User bob = connect(withFile);
+    readAll(bob, parts);
+    long lost =
+        loseMainSiteAfter(
+            () -> {
+              long commit = bob.increment(counter);
+              close(bob);
+              return commit;
+            });
+
+    User again = connect(withFile);
+    List<LostCommits> told = listen(again);
+
+    assertThat(again.read(counter)).isZero();
+    readAll(again, parts);
+    assertThat(again.call(db -> db.stats().bytesReceived())).isLessThan(5 * PART_BYTES);
+    scene.await("notice", () -> !told.isEmpty());
+    assertThat(told.getFirst().lastLost()).isEqualTo(lost);
+    close(again);
+  }
+
+  @Test
+  void soDoesASiteNode() {
+    addSecondSite();
+    long[] parts = createParts(200);
+    SiteMachine site = cluster.addSiteMachine("office", 64 << 20);
+    scene.order(scene.leader(), new Request.Admin.AddSite(site.address()));
+    cluster.moveAway(site.host(), 100 * MILLIS);
+    site.start();
+    User first = engineerAt(site);
+    readAll(first, parts);
+    loseMainSiteAfter(
+        () -> {
+          long commit = ann.increment(counter);
+          assertThat(first.read(counter)).isEqualTo(1);
+          close(first);
+          world.run(2 * SECONDS); // It saves what it has fetched.
+          return commit;
+        });
+    scene.await("the site node's session", () -> site.report().trouble().isEmpty());
+
+    User second = engineerAt(site);
+    long bytes = site.report().linkBytes();
+
+    assertThat(second.read(counter)).isZero();
+    readAll(second, parts);
+    assertThat(site.report().linkBytes() - bytes).isLessThan(5 * PART_BYTES);
+  }
+
+  @Test
+  void anUnsavedEditOfALostValueClashesAndAnotherIsSaved() {
+    addSecondSite();
+    long other = ann.create(1)[0];
+    Path file = folder.resolve("session");
+    loseMainSiteAfter(
+        () -> {
+          long commit = ann.increment(counter);
+          return ann.call(
+              db -> {
+                try (EditingSession session = db.edit(file)) {
+                  session.write("of a lost value", tx -> tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)}));
+                  session.write("of a kept value", tx -> tx.put(other, new byte[] {(byte) (tx.get(other)[0] + 7)}));
+                }
+                return commit;
+              });
+        });
+    assertThat(ann.read(counter)).isZero();
+
+    ann.call(
+        db -> {
+          try (EditingSession session = db.edit(file)) {
+            assertThatExceptionOfType(ConflictException.class).isThrownBy(session::save);
+            session.discard(session.edits().getFirst());
+            return session.save();
+          }
+        });
+
+    assertThat(List.of(ann.read(counter), ann.read(other))).containsExactly(0, 7);
+  }
+
+  @Test
+  void historyBaselinesClaimsAndRevocationsSurvive() {
+    long first = ann.increment(counter);
+    ann.call(db -> db.history().keep("delivered", first));
+    long second = ann.increment(counter);
+    addSecondSite();
+    ann.call(db -> db.claim("hull", counter));
+    scene.order(scene.leader(), new Request.Admin.Revoke("mallory"));
+    assertThat(sites.operate(AdminClient::awaitSecondSite)).isTrue();
+    Instant before = Instant.ofEpochMilli(scene.leader().wallMillis());
+    loseMainSiteAfter(() -> ann.increment(counter));
+    long next = ann.increment(counter);
+    world.run(10 * SECONDS); // The horizon would rise if the skipped numbers counted as missing.
+
+    assertThat(ann.<Long>call(db -> db.history().oldest())).isZero();
+    assertThat(ann.<List<Long>>call(db -> db.history().commitsAfter(first).map(Commit::number).toList()))
+        .containsExactly(second, next - 1, next);
+    assertThat(ann.<Long>call(db -> db.history().commitAt(before))).isIn(second, next - 1);
+    assertThat(ann.<Long>call(db -> db.history().baseline("delivered").orElseThrow().commit())).isEqualTo(first);
+    assertThat(valueAt(first)).isEqualTo(1);
+    assertThat(ann.<List<Claim>>call(Database::ownClaims)).hasSize(1);
+    assertThat(sites.operate(AdminClient::describe).revoked()).contains("mallory");
+  }
+
+  @Test
+  void theOldSiteServesNobodyWhoHasSeenTheNewOneAndHaltsWithItsCommitsOnceTheyMeet() throws Exception {
+    addSecondSite();
+    long kept = ann.increment(counter);
+    long lost = loseMainSiteAfter(() -> ann.increment(counter));
+    long next = ann.increment(counter);
+    yard.forEach(Machine::start);
+    scene.await("the old site", () -> yard.stream().allMatch(old -> old.status().waiting().isEmpty()));
+
+    var open = new Request.Open(yard.getFirst().status().identity(), 1, next);
+    assertThat(scene.ask(new Probe(cluster.addWorkstation(), yard.getFirst(), "ann"), open)).isInstanceOf(Reply.Refused.class);
+
+    sites.mendLink();
+    scene.await("the old site to halt", () -> yard.stream().noneMatch(Machine::isUp));
+    var later = new LaterCommits(yard.stream().map(old -> Wreck.of(cluster, old)).toList(), kept);
+    assertThat(later.records().keySet()).containsExactly(lost);
+    assertThat(later.valueOf(counter, lost)).containsExactly(2);
+  }
+
+  @Test
+  void anOldNodeWhoseLogIsOnlyReplayedHaltsBeforeItsLastCommitsAreReplaced() throws Exception {
+    addSecondSite();
+    long kept = ann.increment(counter);
+    long lost = loseMainSiteAfter(() -> ann.increment(counter));
+    sites.mendLink();
+
+    for (Machine old : yard) {
+      old.start();
+      scene.await("the old node to halt", old::isQuarantined);
+    }
+
+    world.run(MILLIS);
+    var later = new LaterCommits(yard.stream().map(old -> Wreck.of(cluster, old)).toList(), kept);
+    assertThat(later.records().keySet()).containsExactly(lost);
+  }
+
+  @Test
+  void aSwitchOverAndBackLosesNothingAndFailsNoCall() {
+    addSecondSite();
+    TokenWriters writers = new TokenWriters(cluster, yard, 4 << 10);
+    for (int i = 0; i < 4; i++) {
+      writers.add(yard, 20 * MILLIS);
+    }
+
+    for (int i = 0; i < 2; i++) {
+      sites.switchOver();
+      sites.awaitMirrored();
+      assertThat(sites.main()).contains(scene.leader());
+    }
+
+    assertThat(writers.stopAndCheck(sites)).isZero();
+    assertThat(writers.failures()).isEmpty();
+  }
+
+  @Test
+  void theSitesSwapOnlyOnceTheSecondHasTheLastCommit() {
+    addSecondSite();
+    sites.narrowLink(1 << 20);
+    long[] parts = createParts(400);
+
+    sites.switchOver();
+    scene.await("the swap", () -> sites.main().stream().allMatch(node -> node.status().members().size() == 3));
+    yard.forEach(Machine::crash); // They still have the votes.
+    assertThat(sites.startTakeOver(cluster.addWorkstation(), sites.main()).get()).isInstanceOf(TakeOverPlan.Ready.class);
+
+    readAll(connect(options -> options), parts);
+  }
+
+  @Test
+  void afterALongOutageTheMirrorsCopyAgainAndMeanwhileSalvageHasTheLastCut() throws Exception {
+    addSecondSite();
+    long cut = ann.increment(counter);
+    sites.awaitMirrored();
+    sites.cutLink(Network.Cut.DROPS);
+    while (scene.leader().status().commitNumber() < cut + 1000) {
+      ann.increment(counter);
+    }
+    world.run(3 * SECONDS);
+    boolean[] copies = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return copies[0] || !(message instanceof PeerMessage.ReadResult) || to <= yard.size();
+          }
+        });
+    sites.mendLink();
+    scene.await("snapshots", () -> sites.second().stream().allMatch(node -> node.status().commitNumber() > cut));
+    world.run(3 * SECONDS);
+
+    assertThat(sites.measure("mirror_ready")).isZero();
+    sites.second().forEach(Machine::crash);
+    assertThat(new Salvage(sites.second().stream().map(node -> Wreck.of(cluster, node)).toList(), false).commitNumber()).isGreaterThanOrEqualTo(cut);
+
+    copies[0] = true;
+    sites.second().forEach(Machine::start);
+    sites.awaitMirrored();
+  }
+
+  @Test
+  void aDrainedMirrorIsReplacedAndDrainingAllRemovesTheSite() {
+    addSecondSite();
+    sites.addMirror();
+    Machine drained = sites.second().getFirst();
+    drained.crash();
+
+    scene.order(scene.leader(), new Request.Admin.DrainNode(drained.id()));
+    scene.await(
+        "three mirrors of each shard",
+        () -> scene.leader().status().mirrors().size() == 3
+            && scene.leader().status().mirrorShards().stream().allMatch(shard -> shard.replicas().size() == 3));
+    awaitSecondSite(ann, ann.increment(counter));
+
+    sites.second().forEach(node -> scene.order(scene.leader(), new Request.Admin.DrainNode(node.id())));
+    scene.await("no second site", () -> scene.leader().status().mirrors().isEmpty());
+    assertThatIllegalStateException().isThrownBy(() -> awaitSecondSite(ann, ann.increment(counter)));
+  }
+
+  private void addSecondSite() {
+    for (int i = 0; i < 3; i++) {
+      sites.addMirror();
+    }
+    sites.awaitMirrored();
+  }
+
+  /** Returns the commit that the work has made, of which the second site never hears. */
+  private long loseMainSiteAfter(LongSupplier work) {
+    sites.awaitMirrored();
+    sites.cutLink(Network.Cut.DROPS);
+    long commit = work.getAsLong();
+    yard.forEach(Machine::crash);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    return commit;
+  }
+
+  private User connect(UnaryOperator<ClientOptions> settings) {
+    return scene.connect(sites.main().getFirst(), _ -> settings.apply(TwoSites.optionsFor(sites.main()).withCacheBytes(8 << 20)));
+  }
+
+  private User engineerAt(SiteMachine site) {
+    User user = connect(options -> options);
+    cluster.moveAway(user.workstation, 100 * MILLIS);
+    scene.await("use of the site node", () -> site.report().workstations() > 0);
+    return user;
+  }
+
+  private long[] createParts(int count) {
+    return ann.call(db -> db.update(tx -> LongStream.range(0, count).map(_ -> tx.create(randomPart())).toArray()));
+  }
+
+  private byte[] randomPart() {
+    byte[] part = new byte[PART_BYTES];
+    world.random().nextBytes(part);
+    return part;
+  }
+
+  private static void readAll(User user, long[] ids) {
+    assertThat(user.<List<byte @Nullable []>>call(db -> db.read(view -> view.getMany(ids)))).doesNotContainNull();
+  }
+
+  private int valueAt(long commit) {
+    return ann.call(
+        db -> {
+          try (Snapshot then = db.history().asOf(commit)) {
+            return then.get(counter)[0];
+          }
+        });
+  }
+
+  private static List<LostCommits> listen(User user) {
+    return user.call(
+        db -> {
+          List<LostCommits> told = new ArrayList<>();
+          db.onLostCommits(told::add);
+          return told;
+        });
+  }
+
+  private static void awaitSecondSite(User user, long commit) {
+    user.call(
+        db -> {
+          db.awaitSecondSite(commit);
+          return 0;
+        });
+  }
+
+  private static void close(User user) {
+    user.call(
+        db -> {
+          db.close();
+          return 0;
+        });
+  }
+}
