@@ -189,7 +189,7 @@ class SecondSiteTest {
 
     assertThat(again.read(counter)).isZero();
     readAll(again, parts);
-    assertThat(again.call(db -> db.stats().bytesReceived())).isLessThan(5 * PART_BYTES);
+    assertThat(again.<Long>call(db -> db.stats().bytesReceived())).isLessThan(5 * PART_BYTES);
     scene.await("notice", () -> !told.isEmpty());
     assertThat(told.getFirst().lastLost()).isEqualTo(lost);
     close(again);
@@ -199,7 +199,7 @@ class SecondSiteTest {
   void soDoesASiteNode() {
     addSecondSite();
     long[] parts = createParts(200);
-    SiteMachine site = cluster.addSiteMachine("office", 64 << 20);
+    SiteMachine site = cluster.addSiteMachine("site-office", 64 << 20);
     scene.order(scene.leader(), new Request.Admin.AddSite(site.address()));
     cluster.moveAway(site.host(), 100 * MILLIS);
     site.start();

@@ -163,7 +163,7 @@ final class PredecessorWatch {
     if (node.rehearsal() || !predecessors.databases().contains(node.identity())) {
       return Found.OTHER;
     }
-    node.everyMember().forEach(member -> watch(member.address()));
+    node.members().forEach(member -> watch(member.address()));
     Reply reply =
         connection.ask(
             new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0),

@@ -1,0 +1,52 @@
+# A second site
+
+This holds.
+
+**The problem.** The loss of the server room lost everything since the last backup, and a restore of 1.5 TB takes two to four hours.
+
+## The options
+
+A model's study compared three designs in the simulation, before any was built. Times are p50/p99 in ms.
+
+| option | result |
+|---|---|
+| Far replicas that do not vote | **Chosen.** One identity and one ledger, so history, claims and revocations come along. Updates 12/32 with them, 12/30 without |
+| A second cluster fed by `history.follow` | It has other commit numbers, so every cache goes. It loses claims and outcomes |
+| A cluster stretched over both sites | Loses nothing, but updates went from 10/20 to 155/1,521 |
+
+## The design, and where it left the study
+
+| question | built | the study's plan, and why not |
+|---|---|---|
+| Where mirrors are listed | A second list of nodes and placements in `Topology`. All code that counts or chooses nodes keeps to the main site unchanged, a switch-over swaps the lists, and the same classes move replicas and mirrors | Mirrors inside `Placement`. Its 58 uses of `replicas()` and every count of nodes would have needed a review. In the prototype the mirrors were called slow, and commits went undated |
+| Who works out the cut | Each mirror node, from the others' reports. The leader does it again, only for status and waits | The leader, as the mirrors' commit index. That adds a round trip to the loss, and the cut stops where the leader died |
+| Where a take-over ends the log | At the least, over the shards, of the most that any live whole mirror holds. That is at or past every cut | At the highest cut that was announced |
+| How values cross | One mirror of a shard asks the main site, and the others ask it. The log goes through one relay | Each mirror for itself: three times the bytes |
+| How the old site is known | By an *era* in the high bits of terms. An old node halts on the first message, before its log is touched | By I10's check of applied entries. A restarted old node has applied little, so the new leader would have **replaced its last commits** |
+| How a client refuses the old site | The old gateway refuses a cache that is 4.5 × 10¹¹ commits ahead. So clients of 0.6.0 are covered too | A new rule in the client |
+| What a client keeps | Each *object* whose version is not past the loss | Whole pages |
+| A take-over's agreement | A promise of a term by a majority, as in an election, and then all of the site as voters | One node forces the voters. A delayed second run could then have overwritten the first |
+
+A promise is for good: a node that has made one never follows the old site again. Otherwise a main site that came back in the middle would pull the mirrors past the chosen end, and both sites would then halt.
+
+Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped range is no hole in the history, or the horizon would rise past it. Gateways answer for it with one empty commit.
+
+## Wrong guesses and bugs on the way
+
+- A mirror that had passed some entries without their values, for lack of room, stayed the feeder. The others asked it for ever, and it waited for them. One seed in 120 found it. A neighbour that declines what it has passed is now passed over.
+- For a moment after a switch-over, a former voter may have applied more than the cut. A take-over then leaves it out, and it halts. That is safe, and was left.
+- A client without a cache file did not remember its last commit, so it was never told of a loss. The oracle found that in 15 of its first 20 seeds.
+- Letting a mirror serve a neighbour only up to what it holds of *all* shards deadlocks as soon as two nodes feed each other. It serves by shard.
+- The first leader asked the lost site's clocks for the time, and waited 0.8 s for them.
+
+RESULTS
+
+## Not built
+
+- After an outage of the link that outlasts the leader's log (32 MiB at most), mirrors jump to a snapshot and copy. No take-over is possible meanwhile. Keeping the old state whole until the copy ends needs a second set of replicas, or a log on disk for mirrors.
+- A site whose disks are all full stops following, and so does not hear of nodes that are added to it, until the leader sends a snapshot. Free some space.
+- If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
+- A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
+- The Python package has neither `awaitSecondSite` nor `onLostCommits`. Its programs follow a take-over, and the bridge logs the loss.
+- No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.
+- The simulation's runs with two sites have their own workload and oracle, since the main oracle keeps commit numbers in bit sets. So locks, tables and alternatives meet a take-over only in scripts, or not at all.
