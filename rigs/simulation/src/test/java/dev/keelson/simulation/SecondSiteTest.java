@@ -101,6 +101,27 @@ class SecondSiteTest {
   }
 
   @Test
+  void theFirstCopyIsSpreadOverNodesThatComeLater() {
+    createParts(200);
+    createParts(200);
+    world.run(3 * SECONDS); // The floors pass them, so that they must be copied.
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.ReadResult) || to <= yard.size();
+          }
+        });
+    Machine first = sites.addMirror();
+    sites.addMirror();
+    sites.addMirror();
+
+    scene.await(
+        "one first copy on each node",
+        () -> scene.leader().status().mirrorShards().stream().filter(shard -> shard.replicas().equals(List.of(first.id()))).count() <= 1);
+  }
+
+  @Test
   void aMirrorServesNoWorkstation() {
     addSecondSite();
 

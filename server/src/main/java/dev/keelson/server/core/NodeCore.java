@@ -469,8 +469,10 @@ public final class NodeCore implements NodeLogic {
   }
 
   private List<String> waiting() {
-    List<String> waiting = new ArrayList<>(mirroring.waiting());
-    if (feed.identity() == 0) {
+    List<String> waiting = new ArrayList<>();
+    if (!mirroring.waiting().isEmpty()) {
+      waiting.addAll(mirroring.waiting());
+    } else if (feed.identity() == 0) {
       waiting.add("has an empty disk, and waits for the database from the other nodes");
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
       waiting.add("belongs to another database than node " + raft.foreignNode());

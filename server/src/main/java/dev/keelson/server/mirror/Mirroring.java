@@ -127,11 +127,16 @@ public final class Mirroring {
 
   /** In words that follow the node's name. */
   public List<String> waiting() {
-    return takeOver.hasLeftMainSite() && raft.leader() == 0
-        ? List.of(
-            "has left the main site for a take-over that is unfinished. Run `keelson take-over`"
-                + " again. To give it up instead, start the node with an empty data folder")
-        : List.of();
+    if (raft.leader() != 0) {
+      return List.of();
+    } else if (takeOver.hasLeftMainSite()) {
+      return List.of(
+          "has left the main site for a take-over that is unfinished. Run `keelson take-over`"
+              + " again. To give it up instead, start the node with an empty data folder");
+    }
+    return mirror == null
+        ? List.of()
+        : List.of("is a mirror, and hears no leader at the main site. If that site is lost, see `keelson take-over`");
   }
 
   /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */

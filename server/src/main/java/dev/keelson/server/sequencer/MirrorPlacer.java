@@ -1,5 +1,10 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.server.limits.SequencerLimits;
+import dev.keelson.server.wire.Topology;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology.Placement;
@@ -12,6 +17,9 @@ import java.util.function.IntPredicate;
  * given up is simply dropped.
  */
 final class MirrorPlacer {
+  /** The version of a placement whose only mirror has never had the whole shard. */
+  static final int FIRST_COPY = 0;
+
   private final Ledger ledger;
   private final TopologyEditor editor;
   private final NodeReports nodes;
@@ -45,12 +53,51 @@ final class MirrorPlacer {
     if (nodes.review()) {
       searchSoon();
     }
-    for (int shard = 0; shard < editor.shardCount(); shard++) {
+    spreadFirstCopies();
+ for (int shard = 0; shard < editor.shardCount(); shard++) {
       dropLostMirrors(shard);
       moves.advanceMove(shard);
       moves.releaseDonors(shard);
     }
     planner.searchIfDue();
+  }
+
+  /**
+   * The first node of a site is given every shard, and may have room for only a few. Until a shard
+   * has been whole, nothing is lost by giving it to another node outright.
+   */
+  private void spreadFirstCopies() {
+    Topology site = editor.topology();
+    if (site.shards().stream().noneMatch(shard -> shard.version() == FIRST_COPY)) {
+      return;
+    }
+    Map<Integer, Integer> load = new TreeMap<>();
+    site.nodes().stream()
+        .filter(node -> !node.draining() && nodes.isUsable(node.id()))
+        .forEach(node -> load.put(node.id(), 0));
+    site.shards().forEach(shard -> shard.replicas().forEach(node -> load.computeIfPresent(node, (_, count) -> count + 1)));
+    // From the end, since a node copies its shards in order.
+    for (int shard = site.shards().size() - 1; shard >= 0; shard--) {
+      Placement now = site.shards().get(shard);
+      int from = now.replicas().getFirst();
+      if (now.version() != FIRST_COPY) {
+        continue;
+      } else if (nodes.isSound(from, shard)) {
+        site = site.with(shard, new Placement(1, now.replicas(), now.joining(), now.leaving(), 0));
+      } else if (!load.isEmpty()) {
+        int to = Collections.min(load.entrySet(), Map.Entry.comparingByValue()).getKey();
+        if (load.containsKey(from) ? load.getOrDefault(from, 0) - load.getOrDefault(to, 0) >= 2 : cannotGoOn(from)) {
+          load.computeIfPresent(from, (_, count) -> count - 1);
+          load.merge(to, 1, Integer::sum);
+          site = site.with(shard, new Placement(FIRST_COPY, List.of(to), 0, 0, 0));
+        }
+      }
+    }
+    editor.replace(site);
+  }
+
+  private boolean cannotGoOn(int node) {
+    return nodes.isFull(node) || nodes.isLost(node) || nodes.silenceOf(node) > SequencerLimits.ABANDON_MOVE_MICROS;
   }
 
   private void dropLostMirrors(int shard) {
@@ -61,6 +108,7 @@ final class MirrorPlacer {
       return;
     }
     List<Integer> left = now.replicas().stream().filter(node -> !isGone.test(node)).toList();
+    int version = left.isEmpty() ? FIRST_COPY : now.version() + 1;
     if (left.isEmpty()) {
       left = new ReplicaLayout(editor.topology(), nodes::isUsable).choose(1);
     }
@@ -70,7 +118,7 @@ final class MirrorPlacer {
           now.formerReplicas().stream()
               .filter(node -> !isGone.test(node) && !staying.contains(node))
               .toList();
-      editor.place(shard, new Placement(now.version() + 1, left, 0, 0, now.changedAt(), donors));
+      editor.place(shard, new Placement(version, left, 0, 0, now.changedAt(), donors));
     }
   }
 }

@@ -45,7 +45,11 @@ final class TopologyEditor {
   }
 
   void place(int shard, Placement placement) {
-    Topology changed = topology().with(shard, placement);
+    replace(topology().with(shard, placement));
+  }
+
+  /** Takes a changed {@link #topology}. */
+  void replace(Topology changed) {
     rearrange(site == Site.MAIN ? changed : ledger.topology().withMirrors(changed));
   }
 
@@ -66,10 +70,11 @@ final class TopologyEditor {
 
   private Topology withEveryShardMirrored(Topology both) {
     Topology mirrors = both.mirrors();
+ int version = mirrors.shards().isEmpty() ? MirrorPlacer.FIRST_COPY : 1;
     while (mirrors.shards().size() < both.shards().size()) {
       List<Integer> chosen = new ReplicaLayout(mirrors, _ -> true).choose(mirrors.copies());
       List<Integer> nodes = chosen == null ? List.of(mirrors.nodes().getFirst().id()) : chosen;
-      mirrors = mirrors.with(mirrors.shards().size(), new Placement(1, nodes, 0, 0, 0));
+      mirrors = mirrors.with(mirrors.shards().size(), new Placement(version, nodes, 0, 0, 0));
     }
     return both.withMirrors(mirrors);
   }
