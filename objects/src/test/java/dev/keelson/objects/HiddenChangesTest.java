@@ -17,7 +17,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a display of a colleague's change, or an answer to its clash, lets an edit replace it. */
 class HiddenChangesTest {
@@ -184,9 +183,6 @@ class HiddenChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The copy's save counts as shown, with the colleague's change that is in it",
-      withExceptions = AssertionError.class)
   void aCheckedPutThatACopyOfTheFileSavedShowsNothing(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("work");
     try (var original = ann.edit(file)) {
