@@ -1,6 +1,5 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.LostCommits;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
@@ -10,6 +9,7 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.Watch;

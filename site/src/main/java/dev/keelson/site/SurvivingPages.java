@@ -31,10 +31,12 @@ final class SurvivingPages implements PageStore {
     if (!(TakeOver.thatLost(saved.place().number(), takeOvers) instanceof TakeOver loss)) {
       return saved;
     }
-    List<Version> kept = saved.versions().stream().filter(one -> one.number() <= loss.lastKept()).toList();
+    List<Version> kept =
+        saved.versions().stream().filter(one -> one.number() <= loss.lastKept()).toList();
     return kept.isEmpty()
         ? null
-        : new SavedPage(saved.page(), saved.place(), Math.min(saved.verified(), loss.lastKept()), kept);
+        : new SavedPage(
+            saved.page(), saved.place(), Math.min(saved.verified(), loss.lastKept()), kept);
   }
 
   @Override

@@ -151,7 +151,8 @@ final class TwoSites {
     return plan;
   }
 
-  Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site) { ClientOptions options = optionsFor(site);
+  Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site) {
+    ClientOptions options = optionsFor(site);
     return operator.submit(
         () -> {
           try (AdminClient admin = AdminClient.connect(options, operator)) {

@@ -1,7 +1,5 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.replication.Eras;
-import dev.keelson.server.ledger.Ledger;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.Reply;
@@ -9,6 +7,8 @@ import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.replication.Eras;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.LogEvent;
 import dev.keelson.server.sequencer.LogRequest;

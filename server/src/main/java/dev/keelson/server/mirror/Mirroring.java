@@ -136,7 +136,8 @@ public final class Mirroring {
     }
     return mirror == null
         ? List.of()
-        : List.of("is a mirror, and hears no leader at the main site. If that site is lost, see `keelson take-over`");
+        : List.of(
+            "is a mirror, and hears no leader at the main site. If that site is lost, see `keelson take-over`");
   }
 
   /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */

@@ -60,7 +60,8 @@ final class Sources implements ShardReader.MirrorSources {
 
   /** Whether a neighbour has gone past an entry. If it lacks the values, it will not get them. */
   boolean hasPassed(int node, Tail.Entry entry) {
-    return site.fresh(node) instanceof MirrorProgress progress && progress.held().index() >= entry.index;
+    return site.fresh(node) instanceof MirrorProgress progress
+        && progress.held().index() >= entry.index;
   }
 
   void suspect(int node) {

@@ -227,7 +227,8 @@ final class ValueFetcher {
       if (result.status() == PeerMessage.Status.WORKING) {
         return;
       } else if (result.status() != PeerMessage.Status.OK) {
-        if (!isOfNeighbour || sources.hasPassed(node, parts.getFirst().want.entry)) { sources.suspect(node);
+        if (!isOfNeighbour || sources.hasPassed(node, parts.getFirst().want.entry)) {
+          sources.suspect(node);
         }
         fail();
         return;

@@ -1,14 +1,14 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.server.limits.SequencerLimits;
-import dev.keelson.server.wire.Topology;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Placement;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -54,7 +54,7 @@ final class MirrorPlacer {
       searchSoon();
     }
     spreadFirstCopies();
- for (int shard = 0; shard < editor.shardCount(); shard++) {
+    for (int shard = 0; shard < editor.shardCount(); shard++) {
       dropLostMirrors(shard);
       moves.advanceMove(shard);
       moves.releaseDonors(shard);
@@ -75,7 +75,12 @@ final class MirrorPlacer {
     site.nodes().stream()
         .filter(node -> !node.draining() && nodes.isUsable(node.id()))
         .forEach(node -> load.put(node.id(), 0));
-    site.shards().forEach(shard -> shard.replicas().forEach(node -> load.computeIfPresent(node, (_, count) -> count + 1)));
+    site.shards()
+        .forEach(
+            shard ->
+                shard
+                    .replicas()
+                    .forEach(node -> load.computeIfPresent(node, (_, count) -> count + 1)));
     // From the end, since a node copies its shards in order.
     for (int shard = site.shards().size() - 1; shard >= 0; shard--) {
       Placement now = site.shards().get(shard);
@@ -86,7 +91,9 @@ final class MirrorPlacer {
         site = site.with(shard, new Placement(1, now.replicas(), now.joining(), now.leaving(), 0));
       } else if (!load.isEmpty()) {
         int to = Collections.min(load.entrySet(), Map.Entry.comparingByValue()).getKey();
-        if (load.containsKey(from) ? load.getOrDefault(from, 0) - load.getOrDefault(to, 0) >= 2 : cannotGoOn(from)) {
+        if (load.containsKey(from)
+            ? load.getOrDefault(from, 0) - load.getOrDefault(to, 0) >= 2
+            : cannotGoOn(from)) {
           load.computeIfPresent(from, (_, count) -> count - 1);
           load.merge(to, 1, Integer::sum);
           site = site.with(shard, new Placement(FIRST_COPY, List.of(to), 0, 0, 0));
@@ -97,7 +104,9 @@ final class MirrorPlacer {
   }
 
   private boolean cannotGoOn(int node) {
-    return nodes.isFull(node) || nodes.isLost(node) || nodes.silenceOf(node) > SequencerLimits.ABANDON_MOVE_MICROS;
+    return nodes.isFull(node)
+        || nodes.isLost(node)
+        || nodes.silenceOf(node) > SequencerLimits.ABANDON_MOVE_MICROS;
   }
 
   private void dropLostMirrors(int shard) {

@@ -70,7 +70,7 @@ final class TopologyEditor {
 
   private Topology withEveryShardMirrored(Topology both) {
     Topology mirrors = both.mirrors();
- int version = mirrors.shards().isEmpty() ? MirrorPlacer.FIRST_COPY : 1;
+    int version = mirrors.shards().isEmpty() ? MirrorPlacer.FIRST_COPY : 1;
     while (mirrors.shards().size() < both.shards().size()) {
       List<Integer> chosen = new ReplicaLayout(mirrors, _ -> true).choose(mirrors.copies());
       List<Integer> nodes = chosen == null ? List.of(mirrors.nodes().getFirst().id()) : chosen;

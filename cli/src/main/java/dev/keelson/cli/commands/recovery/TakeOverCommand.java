@@ -1,6 +1,5 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.protocol.Request;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -11,6 +10,7 @@ import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.client.internal.TakeOverRun;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.MirrorState;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
 import java.time.Instant;
 import java.util.List;
@@ -92,7 +92,10 @@ public final class TakeOverCommand extends Subcommand {
             plan.quietMillis() / 1000);
     for (Request.Admin.Address member : plan.candidate().site()) {
       if (plan.nodes().stream().noneMatch(one -> one.node() == member.node())) {
-        out().printf("Node %d takes no part. It joins later, or halts and needs an empty data folder.%n", member.node());
+        out()
+            .printf(
+                "Node %d takes no part. It joins later, or halts and needs an empty data folder.%n",
+                member.node());
       }
     }
   }

@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.session;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,8 @@ final class AnswerApplier {
   private volatile Cache cache;
   private volatile long movedAtNanos;
 
- /** As of the last session's start. */
- List<TakeOver> takeOvers = List.of();
+  /** As of the last session's start. */
+  List<TakeOver> takeOvers = List.of();
 
   AnswerApplier(
       Platform platform,
@@ -152,7 +152,7 @@ final class AnswerApplier {
       return;
     }
     takeOvers = welcome.takeOvers();
- boolean isOwn = welcome.identity() == cache.identity();
+    boolean isOwn = welcome.identity() == cache.identity();
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
     if (cache.identity() != 0 && (hasLostCommits || !(isOwn && welcome.trusted()))) {

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.session;
 
-import dev.keelson.protocol.TakeOver;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -15,6 +14,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
