@@ -353,11 +353,8 @@ public final class Keelson implements AutoCloseable {
   }
 
   /**
-   * Releases locks, saves the cache file if there is one, and disconnects.
+   * Waits until the commit would survive the loss of the main site.
    *
-   * @see Database#close
-   */
-  /**
    * @see Database#awaitSecondSite
    */
   public void awaitSecondSite(long commit) {
@@ -365,12 +362,19 @@ public final class Keelson implements AutoCloseable {
   }
 
   /**
+   * Tells the listener when a take-over has lost commits that this workstation had seen.
+   *
    * @see Database#onLostCommits
    */
   public void onLostCommits(Consumer<LostCommits> listener) {
     database.onLostCommits(listener);
   }
 
+  /**
+   * Releases locks, saves the cache file if there is one, and disconnects.
+   *
+   * @see Database#close
+   */
   @Override
   public void close() {
     database.close();

@@ -87,7 +87,8 @@ final class MirrorPlacer {
       int from = now.replicas().getFirst();
       if (now.version() != FIRST_COPY) {
         continue;
-      } else if (nodes.isSound(from, shard)) {
+      }
+      if (nodes.isSound(from, shard)) {
         site = site.with(shard, new Placement(1, now.replicas(), now.joining(), now.leaving(), 0));
       } else if (!load.isEmpty()) {
         int to = Collections.min(load.entrySet(), Map.Entry.comparingByValue()).getKey();
