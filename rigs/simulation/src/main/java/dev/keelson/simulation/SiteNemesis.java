@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,7 +187,7 @@ final class SiteNemesis {
             }
           }
         });
-    Supplier<TakeOverPlan> unused = sites.startTakeOver(operator, sites.second());
+    var _ = sites.startTakeOver(operator, sites.second());
     for (long waited = 0; struck.isEmpty() && waited < 10 * SECONDS; waited += MILLIS) {
       world.run(MILLIS);
     }

@@ -72,7 +72,9 @@ final class TokenWriters {
   /** Stops them, and checks all that they saw. Returns how many acknowledged commits were lost. */
   int stopAndCheck(TwoSites sites) {
     isStopping = true;
-    running.forEach(Supplier::get);
+    for (var writer : running) {
+      var _ = writer.get();
+    }
     world.run(World.SECONDS);
     List<TakeOver> takeOvers = sites.operate(AdminClient::takeOvers);
     List<Commit> log = visit(sites.main(), db -> db.history().commitsAfter(0).toList());

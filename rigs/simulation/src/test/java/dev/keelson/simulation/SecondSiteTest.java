@@ -264,7 +264,7 @@ class SecondSiteTest {
     readAll(second, parts);
     assertThat(site.report().linkBytes() - bytes)
         .as("its disk drops a page now and then")
-        .isLessThan(parts.length * PART_BYTES * 3L / 4);
+        .isLessThan(3L * parts.length * PART_BYTES / 4);
   }
 
   @Test

@@ -255,7 +255,8 @@ public record Topology(
   }
 
   /**
-   * The topology in which this node's site is the one that {@link #nodes()} and {@code shards} show.
+   * The topology in which this node's site is the one that {@link #nodes()} and {@code shards}
+   * show.
    */
   public Topology siteOf(int node) {
     return isMirror(node) ? mirrors() : this;

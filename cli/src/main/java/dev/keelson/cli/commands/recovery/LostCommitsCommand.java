@@ -67,7 +67,8 @@ public final class LostCommitsCommand extends Subcommand {
     List<StoppedDisk> disks = new ArrayList<>();
     try {
       for (Path folder : folders) {
-        if (StoppedDisk.open(folder, out()::println) instanceof StoppedDisk disk) {
+        StoppedDisk disk = StoppedDisk.open(folder, out()::println);
+        if (disk != null) {
           disks.add(disk);
         }
       }
@@ -131,7 +132,8 @@ public final class LostCommitsCommand extends Subcommand {
         out.write(toJson(commit.getKey(), commit.getValue()) + "\n");
         for (long id : commit.getValue().written()) {
           StringWriter line = new StringWriter();
-          if (lost.valueOf(id, commit.getKey()) instanceof byte[] value) {
+          byte[] value = lost.valueOf(id, commit.getKey());
+          if (value != null) {
             try (LineWriter writer = new LineWriter(line, false)) {
               writer.object(id, value);
             }

@@ -222,9 +222,12 @@ public final class SecondSiteDrill {
         () -> tellers.stream().allMatch(teller -> teller.lastCommit() > TakeOver.FEWEST_SKIPPED));
     long backNanos = System.nanoTime();
     long misses = 0;
+    long bytes = 0;
     for (int i = 0; i < TELLERS; i++) {
       tellers.get(i).audit();
-      misses = Math.max(misses, tellers.get(i).database.stats().misses() - before.get(i).misses());
+      ClientStats after = tellers.get(i).database.stats();
+      misses = Math.max(misses, after.misses() - before.get(i).misses());
+      bytes = Math.max(bytes, after.bytesReceived() - before.get(i).bytesReceived());
     }
     silence.close();
     TakeOver takeOver;
@@ -235,13 +238,15 @@ public final class SecondSiteDrill {
       violations.add("Commit " + confirmed + " was confirmed at both sites, and lost");
     }
     log.printf(
-        "second site: the take-over lost %d commits, of the last %d ms. All workstations committed %d ms after the command, and missed at most %d of %d cached objects%n",
+        "second site: the take-over lost %d commits, of the last %d ms. All workstations committed %d ms after the command, and to read %d cached objects of %d kB again, one asked about at most %d and received at most %d kB%n",
         lostBy(takeOver).count(),
         lostBy(takeOver).mapToLong(one -> lostNanos - one.endedNanos()).reduce(0, Math::max)
             / 1_000_000,
         (backNanos - orderedNanos) / 1_000_000,
+        ACCOUNTS,
+        ACCOUNTS * Teller.VALUE_BYTES / 1000,
         misses,
-        ACCOUNTS);
+        bytes / 1000);
     return takeOver;
   }
 
