@@ -1,5 +1,12 @@
 package dev.keelson.simulation;
 
+import java.util.function.Function;
+import java.time.Duration;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.Checkout;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.History;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,6 +178,31 @@ class SecondSiteTest {
   }
 
   @Test
+  void aMirrorThatWasAheadOfItsSiteJoinsATakeOverThatItMissed() {
+    addSecondSite();
+    long kept = ann.increment(counter);
+    sites.awaitMirrored();
+    Machine ahead = sites.second().getFirst();
+    List<Machine> others = sites.second().subList(1, 3);
+    others.forEach(Machine::crash);
+    world.run(3 * SECONDS);
+    ann.increment(counter);
+    world.run(2 * SECONDS);
+    assertThat(ahead.status().commitNumber()).isEqualTo(kept);
+
+    ahead.crash();
+    yard.forEach(Machine::crash);
+    others.forEach(Machine::start);
+    world.run(3 * SECONDS);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(ann.read(counter)).isEqualTo(1);
+    long next = ann.increment(counter);
+    ahead.start();
+
+    scene.await("the late node", () -> ahead.status().commitNumber() >= next);
+  }
+
+  @Test
   void aTakeOverIsRefusedWhileTheMainSiteAnswersTheMirrorsOrTheOperator() {
     addSecondSite();
     assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
@@ -327,6 +359,80 @@ class SecondSiteTest {
     assertThat(valueAt(first)).isEqualTo(1);
     assertThat(ann.<List<Claim>>call(Database::ownClaims)).hasSize(1);
     assertThat(sites.operate(AdminClient::describe).revoked()).contains("mallory");
+  }
+
+  @Test
+  void whatAProgramHoldsOpenNeverShowsBothHistories() {
+    addSecondSite();
+    long other = ann.create(1)[0];
+    long kept = ann.increment(counter);
+    User ben = connect(options -> options);
+    List<Integer> watched = new ArrayList<>();
+    ben.call(db -> db.watch(new long[] {counter}, all -> all.forEach(one -> watched.add((int) one.value()[0]))));
+    History.Follower follower = ben.call(db -> db.history().follow(kept));
+    record Open(Snapshot snapshot, OpenTransaction transaction, Checkout lock) {}
+    List<Open> open = new ArrayList<>();
+    loseMainSiteAfter(
+        () -> {
+          long lost = ann.increment(counter);
+          return ben.call(
+              db -> {
+                assertThat(follower.next(Duration.ofSeconds(1)).orElseThrow().number()).isEqualTo(lost);
+                open.add(new Open(db.snapshot(), db.begin(), db.lock(other)));
+                open.getFirst().transaction.put(other, open.getFirst().transaction.get(counter));
+                return lost;
+              });
+        });
+    assertThat(ann.read(counter)).isEqualTo(1);
+    ann.increment(other);
+    world.run(5 * SECONDS);
+
+    assertThat(watched).endsWith(2, 1);
+    ben.call(
+        _ -> {
+          Open before = open.getFirst();
+          assertThatExceptionOfType(DatabaseReplacedException.class).isThrownBy(() -> before.snapshot.get(other));
+          assertThatExceptionOfType(KeelsonException.class).isThrownBy(before.transaction::commit);
+          assertThatExceptionOfType(KeelsonException.class).isThrownBy(() -> follower.next(Duration.ofSeconds(1)));
+          assertThat(before.lock.isHeld()).isFalse();
+          return 0;
+        });
+    assertThat(ann.read(other)).isEqualTo(1);
+  }
+
+  @Test
+  void alternativesComparisonsAndUndoReachAcrossATakeOver() {
+    addSecondSite();
+    long other = ann.create(1)[0];
+    long kept = ann.increment(counter);
+    Function<Integer, Long> propose =
+        value ->
+            ann.call(
+                db -> {
+                  try (EditingSession session = db.alternative("wider")) {
+                    session.write("to " + value, tx -> tx.put(other, new byte[] {value.byteValue()}));
+                  }
+                  return db.history().newest();
+                });
+    var _ = propose.apply(7);
+    loseMainSiteAfter(() -> Math.max(ann.increment(counter), propose.apply(9)));
+    long saved =
+        ann.call(
+            db -> {
+              try (EditingSession session = db.alternative("wider")) {
+                assertThat(session.edits()).hasSize(1);
+                return session.save();
+              }
+            });
+
+    ann.call(
+        db -> {
+          History history = db.history();
+          assertThat(history.between(kept - 1, saved).map(History.Change::id)).contains(counter, other);
+          assertThat(history.versions(counter).map(one -> one.value()[0])).containsExactly((byte) 1, (byte) 0);
+          return history.undo(kept);
+        });
+    assertThat(List.of(ann.read(counter), ann.read(other))).containsExactly(0, 7);
   }
 
   @Test
