@@ -47,6 +47,6 @@ RESULTS
 - A site whose disks are all full stops following, and so does not hear of nodes that are added to it, until the leader sends a snapshot. Free some space.
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
-- The Python package has neither `awaitSecondSite` nor `onLostCommits`. Its programs follow a take-over, and the bridge logs the loss.
+- The Python package has no `onLostCommits`. Its programs follow a take-over, the bridge logs the loss, and `await_second_site` says whether a commit is lost.
 - No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.
 - The simulation's runs with two sites have their own workload and oracle, since the main oracle keeps commit numbers in bit sets. So locks, tables and alternatives meet a take-over only in scripts, or not at all.

@@ -4,6 +4,7 @@ from ._database import Aborted, Committed, Database, Unknown, connect
 from ._errors import (
     AccessDeniedError,
     BridgeError,
+    CommitLostError,
     ConflictError,
     ConstraintError,
     DatabaseReplacedError,
@@ -41,6 +42,7 @@ __all__ = [
     "BoxIndex",
     "BridgeError",
     "Change",
+    "CommitLostError",
     "Committed",
     "ConflictError",
     "ConstraintError",

@@ -113,6 +113,10 @@ class Database:
             return Committed(answer["commit"])
         return Aborted() if answer["outcome"] == "aborted" else Unknown()
 
+    def await_second_site(self, commit: int) -> None:
+        """Waits until a take-over would keep the commit, or raises `CommitLostError`."""
+        self._pipe.call("awaitSecondSite", commit=commit)
+
     def stats(self) -> dict[str, int]:
         """The counters of Java's `ClientStats`, by name."""
         return {name: count for name, count in self._pipe.call("stats").items() if name != "id"}

@@ -16,6 +16,10 @@ class BridgeError(KeelsonError):
     """The process that holds the connection could not start, or has ended."""
 
 
+class CommitLostError(KeelsonError):
+    """A take-over by the second site has lost the commit."""
+
+
 class ConflictError(KeelsonError):
     """An update kept losing to others until its timeout."""
 
@@ -30,7 +34,7 @@ class ConstraintError(KeelsonError):
 
 
 class DatabaseReplacedError(KeelsonError):
-    """The database was restored from a backup."""
+    """The database was restored from a backup, or a take-over lost what the call had seen."""
 
 
 class InDoubtError(KeelsonError):

@@ -268,6 +268,14 @@ class TransactionTest(unittest.TestCase):
         exec(program, {"connection": connection, "__name__": __name__})
 
 
+class SecondSiteTest(unittest.TestCase):
+    def test_a_wait_for_a_second_site_that_does_not_exist_fails(self):
+        db = connection("ada")
+        commit = db.write(lambda tx: tx.create(Count(0)))
+        with self.assertRaisesRegex(keelson.KeelsonError, "has no second site"):
+            db.await_second_site(commit)
+
+
 class DyingBridgeTest(unittest.TestCase):
     def test_a_commit_whose_answer_dies_with_the_bridge_can_be_resolved(self):
         other = connection("ben")

@@ -149,6 +149,13 @@ public final class Bridge {
         pipe.send(call, Json.object());
       }
       case "resolve" -> answerLater(call, () -> outcome(db.resolve(call.text("transaction"))));
+      case "awaitSecondSite" ->
+          answerLater(
+              call,
+              () -> {
+                db.awaitSecondSite(call.number("commit"));
+                return Json.object();
+              });
       case "stats" -> pipe.send(call, Json.MAPPER.valueToTree(db.stats()));
       default ->
           throw new IllegalArgumentException(

@@ -2,6 +2,7 @@ package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.CommitLostException;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -56,6 +57,7 @@ final class Errors {
   private static String kindOf(Throwable failure) {
     return switch (failure) {
       case AccessDeniedException e -> "AccessDenied";
+      case CommitLostException e -> "CommitLost";
       case ConflictException e -> "Conflict";
       case ConstraintException e -> "Constraint";
       case DatabaseReplacedException e -> "DatabaseReplaced";

@@ -155,11 +155,12 @@ public interface Database extends AutoCloseable {
 
   /**
    * Waits until the second site has this commit and all before it, so that a take-over keeps them.
+   * It returns at once if one has kept them.
    *
    * @throws CommitLostException if a take-over has lost it
    * @throws UnavailableException if the second site has not confirmed it within the timeout. The
    *     commit stands at the main site all the same
-   * @throws IllegalStateException if the database has no second site
+   * @throws KeelsonException if the database has no second site
    */
   void awaitSecondSite(long commit);
 

@@ -1,12 +1,14 @@
 package dev.keelson.client;
 
 /**
- * The database was restored or replaced while a transaction or snapshot was open. Nothing of it has
- * been committed. {@code read}, {@code update} and {@code write} run their bodies again instead.
+ * The database was restored or replaced, or its second site took over, while a transaction or
+ * snapshot was open. Nothing of it has been committed. {@code read}, {@code update} and {@code
+ * write} run their bodies again instead.
  */
 public final class DatabaseReplacedException extends KeelsonException {
   public DatabaseReplacedException() {
-    super("The database was restored or replaced, so what was read before is void. Begin again.");
+    super(
+        "The database was restored, replaced or taken over, so what was read before is void. Begin again.");
   }
 
   public DatabaseReplacedException(String message) {

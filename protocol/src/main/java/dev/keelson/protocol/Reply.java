@@ -397,13 +397,16 @@ public sealed interface Reply {
    *
    * @param isComplete for another database's node: whether a quorum has confirmed, after the
    *     request came, that there are no others
+   * @param era for a node of the same database: that of the last take-over
    */
   @Tag(151)
   record RevokedNames(
-      List<String> names, @Since(value = FormatVersion.V0_7, droppable = true) boolean isComplete)
+      List<String> names,
+      @Since(value = FormatVersion.V0_7, droppable = true) boolean isComplete,
+      @Since(value = FormatVersion.V0_7, droppable = true) long era)
       implements Reply {
     public RevokedNames(List<String> names) {
-      this(names, false);
+      this(names, false, 0);
     }
   }
 

@@ -24,6 +24,11 @@ public record TakeOver(long era, long lastKept, long resumedAt, long millis) {
     return Math.ceilDiv(lastKept + FEWEST_SKIPPED, STEP) * STEP;
   }
 
+  /** The last number, up to this commit's, from which a take-over may have gone on. */
+  public static long lastResumable(long commit) {
+    return commit - commit % STEP;
+  }
+
   /** The one of these that lost a commit with this number, if there was such a commit; or null. */
   public static @Nullable TakeOver thatLost(long commit, List<TakeOver> all) {
     for (TakeOver one : all) {

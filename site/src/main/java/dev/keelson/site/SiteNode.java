@@ -165,7 +165,7 @@ public final class SiteNode implements Session.Participant {
 
   @Override
   public void onNews(Answer answer) {
-    if (answer.reply() instanceof Reply.RevokedNames(List<String> names, _)) {
+    if (answer.reply() instanceof Reply.RevokedNames(List<String> names, _, _)) {
       sessions.onRevoked(names);
     } else if (answer.reply() instanceof Reply.Revoked notice
         && notice.concerns(cache.place().identity())) {

@@ -178,7 +178,8 @@ public final class Backup {
     try (BackupReader reader = BackupReader.open(base, (_, _) -> {})) {
       if (!reader.preamble().ledTo(ledger)) {
         throw new IOException(
-            base + " is not a backup that this version took of this database. Take a full backup.");
+            base
+                + " is not a backup that this version took of this database, or a take-over has lost its last commits. Take a full backup.");
       }
       return reader.preamble();
     }

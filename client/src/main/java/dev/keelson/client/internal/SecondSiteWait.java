@@ -2,6 +2,7 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.CommitLostException;
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LostCommits;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.session.Caller;
@@ -19,8 +20,10 @@ record SecondSiteWait(Session session, long timeoutNanos) {
     for (Reply.Mirrored now = ask(caller); ; now = askAgain(caller, "commit " + commit)) {
       if (TakeOver.thatLost(commit, now.takeOvers()) instanceof TakeOver loss) {
         throw new CommitLostException(new LostCommits(loss.lastKept(), commit));
+      } else if (now.takeOvers().stream().anyMatch(one -> commit <= one.lastKept())) {
+        return;
       } else if (!now.hasSecondSite()) {
-        throw new IllegalStateException("This database has no second site");
+        throw new KeelsonException("This database has no second site");
       } else if (now.mirroredIndex() > 0 && now.mirroredCommit() >= commit) {
         return;
       }

@@ -1,28 +1,26 @@
 package dev.keelson.simulation;
 
-import java.util.function.Function;
-import java.time.Duration;
-import dev.keelson.client.KeelsonException;
-import dev.keelson.client.DatabaseReplacedException;
-import dev.keelson.client.Checkout;
-import dev.keelson.client.OpenTransaction;
-import dev.keelson.client.History;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Commit;
 import dev.keelson.client.CommitLostException;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.History;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LostCommits;
+import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
@@ -32,6 +30,9 @@ import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.core.LaterCommits;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
@@ -42,9 +43,13 @@ import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import dev.keelson.simulation.world.Wreck;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -344,7 +349,7 @@ class SecondSiteTest {
     scene.order(scene.leader(), new Request.Admin.Revoke("mallory"));
     assertThat(sites.operate(AdminClient::awaitSecondSite)).isTrue();
     Instant before = Instant.ofEpochMilli(scene.leader().wallMillis());
-    loseMainSiteAfter(() -> ann.increment(counter));
+    long lost = loseMainSiteAfter(() -> Math.max(ann.increment(counter), ann.increment(counter)));
     long next = ann.increment(counter);
     world.run(10 * SECONDS); // The horizon would rise if the skipped numbers counted as missing.
 
@@ -357,8 +362,122 @@ class SecondSiteTest {
     assertThat(ann.<Long>call(db -> db.history().baseline("delivered").orElseThrow().commit()))
         .isEqualTo(first);
     assertThat(valueAt(first)).isEqualTo(1);
+    awaitSecondSite(ann, second);
+    assertThat(ann.<String>call(db -> db.history().commit(next - 1).message()))
+        .contains("took over");
+    for (long number : List.of(lost - 1, lost)) {
+      List.<Function<History, ?>>of(
+              history -> history.follow(number).next(Duration.ZERO),
+              history -> history.commit(number),
+              history -> history.changes(number),
+              history -> history.asOf(number))
+          .forEach(
+              question ->
+                  assertThatExceptionOfType(SnapshotTooOldException.class)
+                      .isThrownBy(() -> ann.call(db -> question.apply(db.history()))));
+    }
     assertThat(ann.<List<Claim>>call(Database::ownClaims)).hasSize(1);
     assertThat(sites.operate(AdminClient::describe).revoked()).contains("mallory");
+  }
+
+  @Test
+  void theIdOfALostObjectNeverNamesAnother() {
+    addSecondSite();
+    Set<Long> lost = new HashSet<>();
+    loseMainSiteAfter(
+        () -> {
+          LongStream.of(createParts(2000)).forEach(lost::add);
+          return ann.increment(counter);
+        });
+
+    assertThat(LongStream.of(connect(options -> options).create(2000))).noneMatch(lost::contains);
+  }
+
+  @Test
+  void pagesAndLocksThatWereLostWithoutAnyCommitAreNotReliedOn() {
+    addSecondSite();
+    User ben = connect(options -> options);
+    ben.call(
+        db -> {
+          db.lock(counter).close();
+          return 0;
+        });
+    Path file = folder.resolve("session");
+    List<Checkout> locks = new ArrayList<>();
+    List<Long> created = new ArrayList<>();
+    loseMainSiteAfter(
+        () ->
+            ben.call(
+                db -> {
+                  locks.add(db.lock(counter));
+                  try (EditingSession session = db.edit(file)) {
+                    session.write(
+                        "parts",
+                        tx ->
+                            LongStream.range(0, 1000)
+                                .forEach(_ -> created.add(tx.create(new byte[] {4}))));
+                  }
+                  return 0L;
+                }));
+
+    assertThat(ben.create(100)).hasSize(100);
+    assertThat(ben.<Boolean>call(_ -> locks.getFirst().isHeld())).isFalse();
+    ben.call(
+        db -> {
+          try (EditingSession session = db.edit(file)) {
+            return session.save();
+          }
+        });
+    assertThat(ann.read(created.getLast())).isEqualTo(4);
+  }
+
+  /** Its values were staged at the old site alone, so it could never be read. */
+  @Test
+  void aCommitThatWasDeferredAndNotYetNumberedIsLost() {
+    addSecondSite();
+    long plan = createParts(1)[0];
+    byte[] last = randomPart();
+    User reader = connect(options -> options);
+    int[] runs = {0};
+    var _ =
+        reader.start(
+            db ->
+                db.write(
+                    tx -> {
+                      runs[0]++;
+                      tx.put(counter, new byte[] {tx.get(plan)[0]});
+                      reader.workstation.sleep(60 * MILLIS);
+                    }));
+    scene.await("a run", () -> runs[0] == 1);
+    world.run(20 * MILLIS);
+    ann.call(db -> db.write(tx -> replace(tx, plan, last)));
+    scene.await("a rerun", () -> runs[0] == 2);
+    var _ = ann.start(db -> db.write(tx -> replace(tx, plan, randomPart())));
+    cluster.addTap(
+        new Tap() {
+          private boolean hasCrossed;
+
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (!(message instanceof PeerMessage.ToLog)
+                || from > yard.size()
+                || to <= yard.size()) {
+              return true;
+            }
+            boolean passes = !hasCrossed;
+            hasCrossed |=
+                message instanceof PeerMessage.Relay relay
+                    && relay.append().entries().stream().anyMatch(SecondSiteTest::defers);
+            return passes;
+          }
+        });
+    world.run(SECONDS);
+    assertThat(scene.total("commits_deferred")).isEqualTo(1);
+    yard.forEach(Machine::crash);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+
+    assertThat(connect(options -> options).<byte[]>call(db -> db.read(view -> view.get(plan))))
+        .isEqualTo(last);
   }
 
   @Test
@@ -368,7 +487,11 @@ class SecondSiteTest {
     long kept = ann.increment(counter);
     User ben = connect(options -> options);
     List<Integer> watched = new ArrayList<>();
-    ben.call(db -> db.watch(new long[] {counter}, all -> all.forEach(one -> watched.add((int) one.value()[0]))));
+    ben.call(
+        db ->
+            db.watch(
+                new long[] {counter},
+                all -> all.forEach(one -> watched.add((int) one.value()[0]))));
     History.Follower follower = ben.call(db -> db.history().follow(kept));
     record Open(Snapshot snapshot, OpenTransaction transaction, Checkout lock) {}
     List<Open> open = new ArrayList<>();
@@ -377,7 +500,8 @@ class SecondSiteTest {
           long lost = ann.increment(counter);
           return ben.call(
               db -> {
-                assertThat(follower.next(Duration.ofSeconds(1)).orElseThrow().number()).isEqualTo(lost);
+                assertThat(follower.next(Duration.ofSeconds(1)).orElseThrow().number())
+                    .isEqualTo(lost);
                 open.add(new Open(db.snapshot(), db.begin(), db.lock(other)));
                 open.getFirst().transaction.put(other, open.getFirst().transaction.get(counter));
                 return lost;
@@ -391,9 +515,11 @@ class SecondSiteTest {
     ben.call(
         _ -> {
           Open before = open.getFirst();
-          assertThatExceptionOfType(DatabaseReplacedException.class).isThrownBy(() -> before.snapshot.get(other));
+          assertThatExceptionOfType(DatabaseReplacedException.class)
+              .isThrownBy(() -> before.snapshot.get(other));
           assertThatExceptionOfType(KeelsonException.class).isThrownBy(before.transaction::commit);
-          assertThatExceptionOfType(KeelsonException.class).isThrownBy(() -> follower.next(Duration.ofSeconds(1)));
+          assertThatExceptionOfType(KeelsonException.class)
+              .isThrownBy(() -> follower.next(Duration.ofSeconds(1)));
           assertThat(before.lock.isHeld()).isFalse();
           return 0;
         });
@@ -410,7 +536,8 @@ class SecondSiteTest {
             ann.call(
                 db -> {
                   try (EditingSession session = db.alternative("wider")) {
-                    session.write("to " + value, tx -> tx.put(other, new byte[] {value.byteValue()}));
+                    session.write(
+                        "to " + value, tx -> tx.put(other, new byte[] {value.byteValue()}));
                   }
                   return db.history().newest();
                 });
@@ -428,8 +555,10 @@ class SecondSiteTest {
     ann.call(
         db -> {
           History history = db.history();
-          assertThat(history.between(kept - 1, saved).map(History.Change::id)).contains(counter, other);
-          assertThat(history.versions(counter).map(one -> one.value()[0])).containsExactly((byte) 1, (byte) 0);
+          assertThat(history.between(kept - 1, saved).map(History.Change::id))
+              .contains(counter, other);
+          assertThat(history.versions(counter).map(one -> one.value()[0]))
+              .containsExactly((byte) 1, (byte) 0);
           return history.undo(kept);
         });
     assertThat(List.of(ann.read(counter), ann.read(other))).containsExactly(0, 7);
@@ -566,8 +695,9 @@ class SecondSiteTest {
         .second()
         .forEach(node -> scene.order(scene.leader(), new Request.Admin.DrainNode(node.id())));
     scene.await("no second site", () -> scene.leader().status().mirrors().isEmpty());
-    assertThatIllegalStateException()
-        .isThrownBy(() -> awaitSecondSite(ann, ann.increment(counter)));
+    assertThatExceptionOfType(KeelsonException.class)
+        .isThrownBy(() -> awaitSecondSite(ann, ann.increment(counter)))
+        .withMessageContaining("no second site");
   }
 
   private void addSecondSite() {
@@ -605,6 +735,16 @@ class SecondSiteTest {
         db ->
             db.update(
                 tx -> LongStream.range(0, count).map(_ -> tx.create(randomPart())).toArray()));
+  }
+
+  private static boolean defers(LogEntry entry) {
+    return entry.body() instanceof LogEntry.Data(byte[] bytes)
+        && Batch.CODEC.decode(bytes).commands().stream().anyMatch(Command.Defer.class::isInstance);
+  }
+
+  private static void replace(Transaction tx, long id, byte[] value) {
+    assertThat(tx.get(id)).isNotNull();
+    tx.put(id, value);
   }
 
   private byte[] randomPart() {

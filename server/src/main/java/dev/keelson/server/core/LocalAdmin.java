@@ -100,16 +100,20 @@ final class LocalAdmin {
     return Credentials.Subject.ofNode(context.node()).name();
   }
 
-  RevocationSources revocationSources() {
+  /** A second site that is silent may have taken over, and have drained this node since. */
+  RevocationSources revocationSources(boolean missesSecondSite) {
     boolean hasLeader = raft.leader() != 0;
     Ledger ledger = hasLeader ? feed.ledger() : ledgerOfWholeLog();
     List<String> peers =
-        ledger.topology().nodes().stream()
-            .filter(node -> node.id() != context.node())
-            .map(Topology.Node::address)
-            .toList();
+        (hasLeader ? ledger.topology().mirrorNodes() : ledger.topology().everyNode())
+            .stream()
+                .filter(node -> node.id() != context.node())
+                .map(Topology.Node::address)
+                .toList();
     return new RevocationSources(
-        hasLeader ? Source.NONE : new Source(List.of(ledger.identity()), peers),
+        hasLeader && !missesSecondSite
+            ? Source.NONE
+            : new Source(List.of(ledger.identity()), peers),
         ledger.isRehearsal()
             ? new Source(
                 RestoreSource.replacedIn(ledger.source()),

@@ -428,11 +428,12 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public RevocationSources revocationSources() {
-    return localAdmin.revocationSources();
+    return localAdmin.revocationSources(mirroring.missesSecondSite());
   }
 
   @Override
-  public void onRevokedByPeers() {
+  public void onRevokedByPeers(long era) {
+    raft.onLeftOutOf(era);
     localAdmin.onRevokedByPeers();
   }
 

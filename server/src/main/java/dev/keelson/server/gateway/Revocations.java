@@ -84,7 +84,8 @@ final class Revocations {
                     byOriginal.stream().filter(_ -> ledger.isRehearsal()))
                 .distinct()
                 .toList(),
-        isPresent && !shutsOut(session) && !doubt.missesOriginal());
+        isPresent && !shutsOut(session) && !doubt.missesOriginal(),
+        request.databases().contains(ledger.identity()) ? ledger.era() : 0);
   }
 
   /**

@@ -69,8 +69,8 @@ public interface NodeLogic extends Agent, PeerReceiver {
     return RevocationSources.NONE;
   }
 
-  /** Another node of its database says that this one is revoked. */
-  default void onRevokedByPeers() {}
+  /** Another node of its database says that this one is revoked, and which era it is in. */
+  default void onRevokedByPeers(long era) {}
 
   /** A database that this rehearsal came from says that these names are revoked. */
   default void onRevokedByOriginal(Reply.RevokedNames answer) {}

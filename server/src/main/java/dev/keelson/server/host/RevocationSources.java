@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * Whom a node asks about revocations that will never reach its own log.
  *
- * @param peers its own database, while it has no leader, since a revoked node is sent nothing
+ * @param peers its own database, while it has no leader or leads without its second site, since a
+ *     revoked node is sent nothing
  * @param originals the databases that it came from, while it is a rehearsal
  */
 public record RevocationSources(Source peers, Source originals) {

@@ -94,7 +94,7 @@ final class CutWatch {
         Gauge.MIRROR_LAG_MILLIS.of(commits == 0 && millis <= IDLE_MILLIS ? 0 : millis));
   }
 
-  private boolean isReady() {
+  boolean isReady() {
     return cut.isReady() && context.now() - cutMicros < MirrorLimits.FRESH_MICROS;
   }
 }

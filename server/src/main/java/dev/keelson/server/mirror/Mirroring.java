@@ -116,6 +116,13 @@ public final class Mirroring {
   }
 
   /** Answers {@link Request.Mirrored}. */
+  /** Whether this node leads, and its second site has not just said that it could take over. */
+  public boolean missesSecondSite() {
+    return raft.leader() == context.node()
+        && feed.ledger().topology().hasMirrors()
+        && !cut.isReady();
+  }
+
   public Reply describeCut() {
     return cut.describe();
   }

@@ -67,7 +67,7 @@ final class RevocationWatch {
             sources.peers(),
             answer -> {
               if (answer.names().contains(own)) {
-                logic.onRevokedByPeers();
+                logic.onRevokedByPeers(answer.era());
               }
             }),
         ask(sources.originals(), logic::onRevokedByOriginal));

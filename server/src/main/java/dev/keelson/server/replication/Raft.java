@@ -531,11 +531,22 @@ public final class Raft {
       }
       return false;
     } else if (machine.identity() != 0 && !joinsTakeOver.test(from)) {
-      isSuperseded = true;
-      dropRole();
-      context.host().quarantine(SUPERSEDED);
+      supersede();
     }
     return !isSuperseded;
+  }
+
+  /** The cluster has removed this node in that era, and so will never call it. */
+  public void onLeftOutOf(long era) {
+    if (era > Eras.of(log.term()) && !isSuperseded) {
+      supersede();
+    }
+  }
+
+  private void supersede() {
+    isSuperseded = true;
+    dropRole();
+    context.host().quarantine(SUPERSEDED);
   }
 
   /**

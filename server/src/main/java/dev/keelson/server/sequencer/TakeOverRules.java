@@ -25,9 +25,9 @@ final class TakeOverRules {
     PageNumbers pages = new PageNumbers(context::randomId);
     for (int shard = 0; shard < topology.shards().size(); shard++) {
       long next = ledger.shard(shard).nextPage();
-      if (next >= Limits.LOWEST_START_PAGE) {
-        speculative.log(new Command.Allocate(shard, pages.provision(next, next + 1)));
-      }
+      // An unused shard may since have begun anywhere.
+      long used = next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next + 1;
+      speculative.log(new Command.Allocate(shard, pages.provision(next, used)));
     }
     speculative.flush();
   }

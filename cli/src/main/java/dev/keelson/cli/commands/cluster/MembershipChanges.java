@@ -12,6 +12,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.health.Health;
@@ -121,7 +122,7 @@ final class MembershipChanges {
     String address = already.map(Health.Member::address).orElse(location.address());
     try (AdminClient admin = AdminClient.connect(cluster)) {
       if (isMirror) {
-        admin.addMirror(node, address, zone);
+        addMirror(admin, node, address, zone, already.isEmpty());
       } else {
         admin.addNode(node, address, zone);
       }
@@ -131,6 +132,19 @@ final class MembershipChanges {
       sayHowToStart(node);
     }
     return node;
+  }
+
+  /** The next run makes another folder, so a refused node's would mislead. */
+  private void addMirror(AdminClient admin, int node, String address, String zone, boolean isNew)
+      throws IOException {
+    try {
+      admin.addMirror(node, address, zone);
+    } catch (KeelsonException e) {
+      if (isNew && e.getClass() == KeelsonException.class) {
+        folder.deleteNode(node);
+      }
+      throw e;
+    }
   }
 
   private int writeFolder(NodeLocation location, Health health) throws IOException {

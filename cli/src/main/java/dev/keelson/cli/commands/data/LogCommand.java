@@ -16,6 +16,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.view.StructureParts;
+import dev.keelson.protocol.TakeOver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -101,7 +102,7 @@ public final class LogCommand extends Subcommand {
       if (id == 0) {
         printCommits(
             history,
-            after < 0 ? keptFrom(history, newest - most) : Math.max(after, newest - most),
+            after < 0 || after < newest - most ? keptFrom(history, newest - most, newest) : after,
             newest);
       } else {
         printVersions(history, id, after, newest, most);
@@ -126,16 +127,17 @@ public final class LogCommand extends Subcommand {
   }
 
   /** Asks where the history begins only if it must, since that needs every node's answer. */
-  private static long keptFrom(History history, long wanted) {
+  private static long keptFrom(History history, long wanted, long newest) {
     if (wanted > 0) {
       try {
         history.commit(wanted);
         return wanted;
       } catch (SnapshotTooOldException ignored) {
-        // It begins later.
+        // It begins later, or a take-over skipped that number.
       }
     }
-    return Math.max(wanted, history.oldest());
+    long oldest = history.oldest();
+    return wanted <= oldest ? oldest : Math.max(wanted, TakeOver.lastResumable(newest) - 1);
   }
 
   private void printCommits(History history, long after, long newest) {

@@ -151,11 +151,14 @@ final class AnswerApplier {
     if (!failover.accept(from, welcome, changes.through(), cache.identity() == 0)) {
       return;
     }
+    // Pages, locks and registrations can be lost without any commit.
+    boolean missedTakeOver = counters.sessions() > 0 && !takeOvers.equals(welcome.takeOvers());
     takeOvers = welcome.takeOvers();
     boolean isOwn = welcome.identity() == cache.identity();
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
-    if (cache.identity() != 0 && (hasLostCommits || !(isOwn && welcome.trusted()))) {
+    if (cache.identity() != 0
+        && (missedTakeOver || hasLostCommits || !(isOwn && welcome.trusted()))) {
       cache =
           cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }

@@ -23,18 +23,25 @@ public record CommitLogReader(PastReads reads) {
   private static final Duration LONGEST_WAIT = Duration.ofDays(36_500);
 
   public CommitRecord record(long number) {
-    return records(number, 1).getFirst();
+    List<CommitRecord> found = records(number, 1);
+    if (found.isEmpty()) {
+      throw new SnapshotTooOldException(
+          "Commit %d is not in this database, since a take-over went on from commit %d"
+              .formatted(number, number - 1));
+    }
+    return found.getFirst();
   }
 
-  /** Of this commit, and of some that follow it. */
+  /** Of this commit, and of some that follow it. None if a take-over lost it first. */
   public List<CommitRecord> records(long number, int most) {
     reads.checkHappened(number);
     if (number == 0) {
       throw new IllegalArgumentException("Commits are numbered from 1");
     }
-    return fetch(number - 1, most).stream()
-        .map(each -> CommitRecord.CODEC.decode(each.bytes()))
-        .toList();
+    List<Version> next = fetch(number - 1, most);
+    return !next.isEmpty() && next.getFirst().number() != number
+        ? List.of()
+        : next.stream().map(each -> CommitRecord.CODEC.decode(each.bytes())).toList();
   }
 
   public Commit commit(long number) {
@@ -52,6 +59,11 @@ public record CommitLogReader(PastReads reads) {
     } catch (SnapshotTooOldException e) {
       return List.of();
     }
+  }
+
+  /** Like {@link #commit}, but a number that a take-over skipped has that take-over's time. */
+  public Commit timed(long number) {
+    return some(new long[] {number}).stream().findFirst().orElseGet(() -> commit(number));
   }
 
   public Stream<Commit> after(long number) {

@@ -266,7 +266,7 @@ public record Timeline(PastReads reads) {
     long high = run.last;
     for (long reach = 1; low < high; reach = Math.min(reach * REACH_FACTOR, run.last)) {
       long middle = Math.max((low + high + 1) >>> 1, run.last + 1 - reach);
-      Commit commit = new CommitLogReader(reads).commit(middle);
+      Commit commit = new CommitLogReader(reads).timed(middle);
       if (!commit.isDated()) {
         throw amongUndated(time, middle, middle); // Its epoch has been forgotten.
       } else if (commit.time().isAfter(time)) {

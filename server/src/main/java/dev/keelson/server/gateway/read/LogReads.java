@@ -85,7 +85,11 @@ public final class LogReads {
           sessions.answer(session, call, TOO_OLD);
 
       case Request.Log(long after, int most) when after >= 0 && most > 0 -> {
-        if (after >= newest) {
+        // The number before the take-over's own is how a client asks for that one.
+        if (feed.ledger().checkNotLost(after) instanceof Reply.Refused lost
+            && feed.ledger().checkNotLost(after + 1) != null) {
+          sessions.answer(session, call, lost);
+        } else if (after >= newest) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
         } else if (takeOverAt(after + 1) instanceof TakeOver skip) {
           sessions.answer(session, call, recordOf(skip, skip.resumedAt()));

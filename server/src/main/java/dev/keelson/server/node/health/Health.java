@@ -279,6 +279,7 @@ public record Health(
     List<String> activity = activity(nodes, view.shards());
     if (!view.mirrors().isEmpty()) {
       problems.addAll(SecondSite.problems(view));
+      problems.addAll(0, SecondSite.rivals(view, statuses(answers).toList()));
       List<Member> mirrors = new ArrayList<>();
       view.mirrors().forEach(member -> mirrors.add(examine(member, view, answers, problems)));
       activity.addAll(activity(mirrors, view.mirrorShards()));

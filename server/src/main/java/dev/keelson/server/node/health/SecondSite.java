@@ -1,6 +1,7 @@
 package dev.keelson.server.node.health;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.replication.Eras;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +11,25 @@ final class SecondSite {
   private static final long STALE_MILLIS = 5000;
 
   private SecondSite() {}
+
+  /** The old main site's nodes that have not heard of a take-over. */
+  static List<String> rivals(NodeStatus view, List<NodeStatus> all) {
+    List<Integer> nodes =
+        all.stream()
+            .filter(
+                one ->
+                    one.identity() == view.identity() && Eras.of(one.term()) < Eras.of(view.term()))
+            .filter(one -> one.members().stream().anyMatch(member -> member.node() == one.node()))
+            .map(NodeStatus::node)
+            .distinct()
+            .sorted()
+            .toList();
+    return nodes.isEmpty()
+        ? List.of()
+        : List.of(
+            "The take-over is not known to %s of the old main site, and whatever is committed there will be lost. Stop the old site now."
+                .formatted(Health.some("node", nodes)));
+  }
 
   /** In plain words. Without a leader nothing is known, which is complained of by itself. */
   static List<String> problems(NodeStatus view) {

@@ -6,6 +6,7 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.host.BrokenBulkLinks;
+import dev.keelson.server.replication.Eras;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,40 @@ class HealthTest {
     assertThat(health.state()).isEqualTo(Health.State.HEALTHY);
     assertThat(health.activity()).containsExactly("Moving shard 1.");
     assertThat(health.nodes()).map(Health.Member::replicas).containsExactly(1, 2, 2, 1);
+  }
+
+  @Test
+  void anOldMainSiteThatHasNotHeardOfATakeOverComesFirst() {
+    List<NodeStatus.Member> yard = MEMBERS.subList(0, 2);
+    List<NodeStatus.Member> far = MEMBERS.subList(2, 4);
+    Health health =
+        Health.of(List.of(leading(1, 7, yard, far), leading(3, Eras.firstTerm(1), far, yard)));
+    assertThat(health.problems().getFirst()).contains("node 1 of the old main site", "lost");
+  }
+
+  private static PollAnswer leading(
+      int node, long term, List<NodeStatus.Member> main, List<NodeStatus.Member> mirrors) {
+    NodeStatus usual = ((PollAnswer.Given) up(node)).status();
+    return new PollAnswer.Given(
+        address(node),
+        new NodeStatus(
+            node,
+            DATABASE,
+            node,
+            term,
+            0,
+            List.of(),
+            main,
+            List.of(),
+            usual.counters(),
+            usual.gauges(),
+            List.of(),
+            List.of(),
+            List.of(),
+            usual.standing(),
+            RELEASES,
+            mirrors,
+            List.of()));
   }
 
   @Test
