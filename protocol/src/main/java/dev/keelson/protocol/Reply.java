@@ -1,6 +1,7 @@
 package dev.keelson.protocol;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Request}. */
@@ -189,6 +190,7 @@ public sealed interface Reply {
    * @param nextPages by shard, the first page that was never handed out
    * @param baselinesChanged whether it is a rehearsal that has named or dropped a baseline
    * @param droppedBaselines those that it has dropped as a rehearsal, until it is promoted
+   * @param mirrors the addresses of the second site
    */
   @Tag(28)
   record Described(
@@ -203,8 +205,14 @@ public sealed interface Reply {
       List<String> revoked,
       List<Epoch> epochs,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged,
-      @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines)
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
       implements Reply {
+    /** Where the database may be served, now or after a take-over. */
+    public List<String> bothSites() {
+      return Stream.concat(gateways.stream(), mirrors.stream()).toList();
+    }
+
     /** A leader's term, and the commit number that it started from. */
     public record Epoch(long epoch, long startNumber) {}
   }

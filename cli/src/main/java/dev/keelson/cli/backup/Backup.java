@@ -205,7 +205,7 @@ public final class Backup {
             new Section.Origin(epoch, since),
             new Section.Members(
                 ledger.nodes(),
-                ledger.gateways(),
+                ledger.bothSites(),
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,

@@ -44,6 +44,7 @@ class PreambleTest {
         List.of(),
         List.of(epochs),
         false,
+        List.of(),
         List.of());
   }
 }

@@ -179,7 +179,7 @@ public final class Salvage {
 
   /** The cluster's nodes, as far as the survivors knew. */
   public List<Topology.Node> nodes() {
-    return history.topology().nodes();
+    return history.topology().everyNode();
   }
 
   /** Oldest first. */

@@ -85,7 +85,8 @@ final class Openings implements LedgerView.Listener {
         List.copyOf(ledger.revoked()),
         ledger.describeEpochs(),
         ledger.rehearsalChangedBaselines(),
-        ledger.droppedByRehearsal());
+        ledger.droppedByRehearsal(),
+        mirrors());
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Rehearsals {
     for (ClusterFolder folder : given.issuersOf(cluster.credentials())) {
       addresses.addAll(folder.kinsAddresses());
     }
-    live.gateways().forEach(addresses::remove);
+    live.bothSites().forEach(addresses::remove);
     List<Long> lineage = new ArrayList<>(Original.databasesIn(live.source()));
     lineage.add(live.identity());
     // A rehearsal's client does not go by the live cluster's list of revoked nodes.

@@ -109,7 +109,7 @@ public final class SiteCommand {
           throw new CommandException(site + " is a workstation's name. Choose another.");
         }
         admin.addSite(new SiteAddress(site, address));
-        Path made = cluster.addSite(site, bound, database.gateways());
+        Path made = cluster.addSite(site, bound, database.bothSites());
         if (cluster.isSecured()) {
           CredentialsCommand.Issue.listRevokedNodes(
               made.resolve("credentials"), database.revoked());

@@ -40,8 +40,8 @@ import picocli.CommandLine.Option;
         change the exit code.
 
         The JSON adds each node's counters, each shard's placement, `releases`, `sites`, and
-        `settled`, which is what --wait waits for. Each node serves the same at /health.json
-        and /sites.json, and its own view at /status.json.""")
+        `settled`. --wait waits for that, and for any mirrors. Each node serves the same at
+        /health.json and /sites.json, and its own view at /status.json.""")
 public final class StatusCommand extends Subcommand {
   private static final int SHOWN_NAMES = 8;
 
@@ -63,7 +63,7 @@ public final class StatusCommand extends Subcommand {
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     warnOf(expiriesIn(cluster.credentials()));
-    Health health = progress().await(cluster, wait, Health::settled);
+    Health health = progress().await(cluster, wait, now -> now.settled() && now.mirrorsKeepUp());
     warnOf(Expiry.ofNodes(health, Instant.now()));
     if (health.nodes().stream()
         .anyMatch(node -> node.measures().getOrDefault("cannot_retire", 0L) > 0)) {

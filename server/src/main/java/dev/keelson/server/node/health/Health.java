@@ -170,6 +170,16 @@ public record Health(
     return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
   }
 
+  /**
+   * Whether every mirror is up and follows, and their site could take over. True if there is none.
+   */
+  public boolean mirrorsKeepUp() {
+    List<Member> mirrors = nodes.stream().filter(Member::mirror).toList();
+    return mirrors.isEmpty()
+        || (mirrors.stream().allMatch(one -> one.up() && one.waiting().isEmpty())
+            && node(leader).filter(one -> SecondSite.isCurrent(one.measures())).isPresent());
+  }
+
   /** Whether the node has kept its figures from this caller. A whole status always has gauges. */
   public static boolean isWithheld(NodeStatus status) {
     return status.gauges().isEmpty();

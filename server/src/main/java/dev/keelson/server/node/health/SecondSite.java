@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.replication.Eras;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Judges the second site by a main node's view. */
 final class SecondSite {
@@ -11,6 +12,12 @@ final class SecondSite {
   private static final long STALE_MILLIS = 5000;
 
   private SecondSite() {}
+
+  /** By the leader's gauges. */
+  static boolean isCurrent(Map<String, Long> measures) {
+    return measures.getOrDefault("mirror_ready", 0L) == 1
+        && measures.getOrDefault("mirror_lag_millis", 0L) <= STALE_MILLIS;
+  }
 
   /** The old main site's nodes that have not heard of a take-over. */
   static List<String> rivals(NodeStatus view, List<NodeStatus> all) {
