@@ -265,7 +265,12 @@ final class Rivals {
         continue; // It hears nobody, and shows no status.
       }
       NodeStatus status = admin.status(node.address());
+      // A node listens for all of its own site, and a mirror also for the leader.
+      boolean isMirror = status.mirrors().stream().anyMatch(one -> one.node() == status.node());
       status.everyMember().stream()
+          .filter(
+              member ->
+                  status.mirrors().contains(member) == isMirror || member.node() == status.leader())
           .filter(member -> !status.standing().unheard().contains(member.node()))
           .filter(member -> !hasRival(node.log().identity(), member.node()))
           .forEach(member -> heard.add(member.address()));
