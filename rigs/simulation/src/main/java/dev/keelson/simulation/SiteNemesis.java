@@ -140,6 +140,10 @@ final class SiteNemesis {
                   Fault.CRASH_AT_MAIN_SITE)));
       world.run(world.spread(MILLIS, 2 * SECONDS));
     }
+    if (world.chance(0.5)) {
+      sites.second().forEach(sites::askStatus);
+      world.run(world.spread(MILLIS, SECONDS));
+    }
     world.trace().note("nemesis", "fault main_site_lost");
     heal(); // The remedies would start the lost machines again.
     sites.cutLink(Network.Cut.DROPS);

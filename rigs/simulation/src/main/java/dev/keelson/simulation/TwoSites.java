@@ -1,6 +1,7 @@
 package dev.keelson.simulation;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.client.internal.TakeOverRun;
@@ -161,6 +162,20 @@ final class TwoSites {
             return plan instanceof TakeOverPlan.Possible possible ? run.carryOut(possible) : plan;
           }
         });
+  }
+
+  /** As `keelson status` does. The node then makes a quorum read, which may outlive its leader. */
+  void askStatus(Machine node) {
+    Workstation operator = cluster.addWorkstation();
+    var _ =
+        operator.submit(
+            () -> {
+              try (AdminClient admin = AdminClient.connect(optionsFor(List.of(node)), operator)) {
+                return admin.status(node.address()).node();
+              } catch (KeelsonException e) {
+                return 0;
+              }
+            });
   }
 
   /** Starts the old main site's machines with empty disks. */

@@ -158,15 +158,7 @@ class SecondSiteTest {
     addSecondSite();
     long kept = ann.increment(counter);
     awaitSecondSite(ann, kept);
-    cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.ReadResult)
-                || from > yard.size()
-                || to <= yard.size();
-          }
-        });
+    withholdValues();
     createParts(100);
     world.run(2 * SECONDS);
 
@@ -205,6 +197,29 @@ class SecondSiteTest {
     ahead.start();
 
     scene.await("the late node", () -> ahead.status().commitNumber() >= next);
+  }
+
+  @Test
+  void aSiteThatLaggedFarBehindServesAtOnceThoughItWasAskedAndRestartedMeanwhile() {
+    addSecondSite();
+    withholdValues();
+    createParts(100);
+    for (int i = 0; i < 2000; i++) {
+      ann.increment(counter);
+    }
+    for (Machine mirror : sites.second()) {
+      mirror.crash();
+      mirror.start();
+      world.run(SECONDS);
+      sites.askStatus(mirror);
+    }
+    world.run(SECONDS);
+    yard.forEach(Machine::crash);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+
+    ann.increment(counter);
+    assertThat(ann.read(counter)).isEqualTo(1);
+    assertThat(sites.main()).allMatch(node -> node.status().waiting().isEmpty());
   }
 
   @Test
@@ -705,6 +720,19 @@ class SecondSiteTest {
       sites.addMirror();
     }
     sites.awaitMirrored();
+  }
+
+  /** The log still reaches the second site. */
+  private void withholdValues() {
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.ReadResult)
+                || from > yard.size()
+                || to <= yard.size();
+          }
+        });
   }
 
   /** Returns the commit that the work has made, of which the second site never hears. */

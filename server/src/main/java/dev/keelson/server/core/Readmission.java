@@ -19,8 +19,12 @@ final class Readmission {
   private final Raft raft;
   private final Feed feed;
   private final Runnable then;
-  private final long call;
-  private long dueMicros = Long.MIN_VALUE;
+  private long call;
+
+  /** The one in which the call was opened. */
+  private long era;
+
+  private long dueMicros;
 
   /** Runs the task once the node has applied all that was decided before it was readmitted. */
   Readmission(CoreContext context, Raft raft, Feed feed, Runnable then) {
@@ -28,7 +32,13 @@ final class Readmission {
     this.raft = raft;
     this.feed = feed;
     this.then = then;
-    this.call = context.openCall((_, result) -> onAnswer((PeerMessage.CommitResult) result));
+    ask();
+  }
+
+  private void ask() {
+    era = raft.era();
+    dueMicros = Long.MIN_VALUE;
+    call = context.openCall((_, result) -> onAnswer((PeerMessage.CommitResult) result));
   }
 
   void tick() {
@@ -41,6 +51,10 @@ final class Readmission {
   private void onAnswer(PeerMessage.CommitResult answer) {
     context.closeCall(call);
     dueMicros = Long.MAX_VALUE;
-    raft.whenApplied(answer.index(), then);
+    if (era == raft.era()) {
+      raft.whenApplied(answer.index(), then, this::ask);
+    } else {
+      ask();
+    }
   }
 }

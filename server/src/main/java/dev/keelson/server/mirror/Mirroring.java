@@ -115,7 +115,6 @@ public final class Mirroring {
     takeOver.carryOut(admin, step, answer);
   }
 
-  /** Answers {@link Request.Mirrored}. */
   /** Whether this node leads, and its second site has not just said that it could take over. */
   public boolean missesSecondSite() {
     return raft.leader() == context.node()
@@ -123,6 +122,7 @@ public final class Mirroring {
         && !cut.isReady();
   }
 
+  /** Answers {@link Request.Mirrored}. */
   public Reply describeCut() {
     return cut.describe();
   }

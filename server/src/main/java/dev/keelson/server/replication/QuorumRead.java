@@ -224,7 +224,7 @@ public final class QuorumRead {
         leaders = answer;
       }
     }
-    if (leaders == null || raft.isOutdated()) {
+    if (leaders == null || raft.isOutdated() || Eras.of(leaders.term()) < raft.era()) {
       return false;
     }
     List<Integer> agreeing = new ArrayList<>();
@@ -245,7 +245,10 @@ public final class QuorumRead {
     for (int voter : quick) {
       lagMicros = Math.max(lagMicros, Objects.requireNonNull(answers.get(voter)).lagMicros());
     }
-    raft.whenApplied(leaders.commitIndex(), () -> round.tasks.forEach(Runnable::run));
+    raft.whenApplied(
+        leaders.commitIndex(),
+        () -> round.tasks.forEach(Runnable::run),
+        () -> waitingForNext.addAll(round.tasks));
     return true;
   }
 }

@@ -245,9 +245,18 @@ public final class Raft {
                     : Stream.empty());
   }
 
-  /** Runs the task in a later {@link #runWaiters}, once the log is applied up to the index. */
-  public void whenApplied(long index, Runnable task) {
-    applyWaiters.add(index, task);
+  /**
+   * Runs the task in a later {@link #runWaiters}, once the log is applied up to the index.
+   *
+   * @param askAgain runs instead when a take-over begins, since that may end the log sooner
+   */
+  public void whenApplied(long index, Runnable task, Runnable askAgain) {
+    long era = era();
+    applyWaiters.add(index, () -> (era == era() ? task : askAgain).run());
+  }
+
+  public long era() {
+    return Eras.of(log.term());
   }
 
   /** Appends an entry, which only the leader of that term may do, and returns its index. */
@@ -845,8 +854,12 @@ public final class Raft {
   }
 
   private void enter(long term) {
+    boolean isNewEra = Eras.of(term) != era();
     log.writeTerm(term);
     backoff.onNewTerm();
+    if (isNewEra) {
+      applyWaiters.runThrough(Long.MAX_VALUE);
+    }
   }
 
   private void dropRole() {
