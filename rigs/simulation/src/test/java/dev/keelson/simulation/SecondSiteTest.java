@@ -364,7 +364,7 @@ class SecondSiteTest {
     scene.order(scene.leader(), new Request.Admin.Revoke("mallory"));
     assertThat(sites.operate(AdminClient::awaitSecondSite)).isTrue();
     Instant before = Instant.ofEpochMilli(scene.leader().wallMillis());
-    long lost = loseMainSiteAfter(() -> Math.max(ann.increment(counter), ann.increment(counter)));
+    long lost = loseMainSiteAfter(() -> { ann.increment(counter); return ann.increment(counter); });
     long next = ann.increment(counter);
     world.run(10 * SECONDS); // The horizon would rise if the skipped numbers counted as missing.
 
