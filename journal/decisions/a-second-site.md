@@ -38,8 +38,48 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 - A client without a cache file did not remember its last commit, so it was never told of a loss. The oracle found that in 15 of its first 20 seeds.
 - Letting a mirror serve a neighbour only up to what it holds of *all* shards deadlocks as soon as two nodes feed each other. It serves by shard.
 - The first leader asked the lost site's clocks for the time, and waited 0.8 s for them.
+- The first node of a new site was given every shard, and might have had room for only a few. Until a shard has been whole somewhere, it is now handed to later nodes outright.
 
-RESULTS
+An independent model tester then found these on real processes. Each has a test, except the three about `promote` and drained nodes, which were tried by hand.
+
+| find | cause, and what was done |
+|---|---|
+| After a take-over by a site that lagged, no workstation got a session | A quorum read, and a restarted mirror's readmission, waited for the old leader's index, which the take-over had cut off. Such waiters now ask again in a new era. The simulation had never asked a mirror anything before the disaster |
+| A follower resumed from a lost commit | Gateways answered for every skipped number with the empty commit. They now refuse, except for the search by time |
+| Creations failed after a take-over that lost no commit | Pages, locks and registrations are lost without a commit number. Every client now starts afresh with its pages kept, and unused shards leap too |
+| `promote` overlooked the mirrors, or refused for ever beside them | Backups name them now. A mirror no longer counts as hearing the other site |
+| Drained old nodes served again | Nobody called them. They now ask the mirrors about revocations, and halt |
+| `status` showed an old site that still served as healthy mirrors, and `--wait` did not wait for mirrors | Both mended |
+
+## Measurements
+
+`keelson torture --faults second-site`: three nodes and three mirrors as real processes, 80 ms apart, and 16 workstations that make about 1,000 transfers a second between 20,000 cached objects. Three runs on an otherwise idle 32-core virtual machine:
+
+| | goal | runs |
+|---|---|---|
+| Lost with the main site | at most 1 s | the last 105, 103 and 105 ms |
+| All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
+| Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
+
+In two of those runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
+
+## Each rule, broken on purpose
+
+The numbers are the scripts of `SecondSiteTest` that then fail.
+
+| broken | scripts |
+|---|---|
+| A mirror applies what it alone holds (I13) | **none at first**, now 1 |
+| Commit numbers do not skip | 5 |
+| A cache keeps lost versions | 3 |
+| A site node's disk keeps them | 1 |
+| An old node follows the new leader | 2 |
+| The old site serves a client of the new one | 1 |
+| A switch-over does not wait for the last commit, or does not hold commits | 2, 1 |
+| A take-over neither waits for quiet nor refuses | 9 |
+| The skipped numbers count as missing history | 1 |
+| A deferred commit survives without its values | **none at first**, now 1 |
+| Page numbers do not leap | **none at first**, now 1 |
 
 ## Not built
 
@@ -48,5 +88,8 @@ RESULTS
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
 - The Python package has no `onLostCommits`. Its programs follow a take-over, the bridge logs the loss, and `await_second_site` says whether a commit is lost.
+- A clash that rests on a lost commit names the object's last surviving commit and its author, as after a restore.
+- A session that created objects in a shard which was opened after the point of loss cannot save them.
+- Without TLS, old nodes that were drained serve again if they are started.
 - No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.
-- The simulation's runs with two sites have their own workload and oracle, since the main oracle keeps commit numbers in bit sets. So locks, tables and alternatives meet a take-over only in scripts, or not at all.
+- The simulation's runs with two sites have their own workload and oracle, since the main oracle keeps commit numbers in bit sets. So locks, sessions and alternatives meet a take-over only in scripts, and tables not at all.

@@ -15,9 +15,11 @@ import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.History;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LostCommits;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Outcome;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.Transaction;
@@ -51,6 +53,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -355,6 +358,39 @@ class SecondSiteTest {
   }
 
   @Test
+  void aSaveThatWasOnItsWayIsFoundLostAndMadeAgain() {
+    addSecondSite();
+    ann.increment(counter);
+    EditingSession session =
+        ann.call(
+            db -> {
+              EditingSession opened = db.edit();
+              opened.write(
+                  "one more", tx -> tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)}));
+              return opened;
+            });
+    List<Supplier<Long>> saves = new ArrayList<>();
+    loseMainSiteAfter(
+        () -> {
+          cluster.addTap(
+              new Tap() {
+                @Override
+                public boolean passes(int from, int to, PeerMessage message) {
+                  return !(message instanceof PeerMessage.Append) || from > yard.size();
+                }
+              });
+          saves.add(ann.start(_ -> session.save()));
+          world.run(50 * MILLIS);
+          return 0;
+        });
+
+    assertThatExceptionOfType(InDoubtException.class).isThrownBy(saves.getFirst()::get);
+    assertThat(ann.<Outcome>call(_ -> session.resolve())).isEqualTo(new Outcome.Aborted());
+    ann.call(_ -> session.save());
+    assertThat(ann.read(counter)).isEqualTo(2);
+  }
+
+  @Test
   void historyBaselinesClaimsAndRevocationsSurvive() {
     long first = ann.increment(counter);
     ann.call(db -> db.history().keep("delivered", first));
@@ -364,7 +400,12 @@ class SecondSiteTest {
     scene.order(scene.leader(), new Request.Admin.Revoke("mallory"));
     assertThat(sites.operate(AdminClient::awaitSecondSite)).isTrue();
     Instant before = Instant.ofEpochMilli(scene.leader().wallMillis());
-    long lost = loseMainSiteAfter(() -> { ann.increment(counter); return ann.increment(counter); });
+    long lost =
+        loseMainSiteAfter(
+            () -> {
+              ann.increment(counter);
+              return ann.increment(counter);
+            });
     long next = ann.increment(counter);
     world.run(10 * SECONDS); // The horizon would rise if the skipped numbers counted as missing.
 

@@ -144,7 +144,7 @@ public final class Mirroring {
     return mirror == null
         ? List.of()
         : List.of(
-            "is a mirror, and hears no leader at the main site. If that site is lost, see `keelson take-over`");
+            "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
   }
 
   /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */

@@ -76,6 +76,16 @@ final class SaveOutcomes {
     }
   }
 
+  /** Unlike a restored database, one that has been taken over can say that it lacks a save. */
+  void askAfterTakeOver() {
+    Cache present = shared.session.cache();
+    if (present.followsTakeOver()
+        && state.lastSave.state instanceof SaveAttempt.InDoubt(String id)
+        && shared.committer.resolve(present, Doubt.parse(id)) instanceof Outcome.Aborted) {
+      state.lastSave.state = new SaveAttempt.Lost();
+    }
+  }
+
   /** A doubt that nobody can resolve matters only while the session has edits of that save. */
   void dropDoubt() {
     if (state.lastSave.state instanceof SaveAttempt.InDoubt) {

@@ -93,6 +93,9 @@ final class SessionLock {
           deadline,
           () -> {
             while (true) {
+              if (state.keeper.needsRebase() && !state.log.isEmpty()) {
+                outcomes.askAfterTakeOver();
+              }
               if (state.keeper.needsRebase() && (isOnline || state.log.isEmpty())) {
                 state.keeper.rebase();
               }
