@@ -53,7 +53,7 @@ An independent model tester then found these on real processes. Each has a test,
 
 ## Measurements
 
-`keelson torture --faults second-site`: three nodes and three mirrors as real processes, 80 ms apart, and 16 workstations that make about 1,000 transfers a second between 20,000 cached objects. Three runs on an otherwise idle 32-core virtual machine:
+`keelson torture --faults second-site`: three nodes and three mirrors as real processes, 80 ms apart, and 12 workstations that make about 1,000 transfers a second between 20,000 cached objects. Three runs on an otherwise idle 32-core virtual machine:
 
 | | goal | runs |
 |---|---|---|

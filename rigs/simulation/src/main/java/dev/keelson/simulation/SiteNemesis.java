@@ -141,7 +141,7 @@ final class SiteNemesis {
       world.run(world.spread(MILLIS, 2 * SECONDS));
     }
     if (world.chance(0.5)) {
-      sites.second().forEach(sites::askStatus);
+      sites.second().forEach(sites::knockAt);
       world.run(world.spread(MILLIS, SECONDS));
     }
     world.trace().note("nemesis", "fault main_site_lost");

@@ -164,14 +164,16 @@ final class TwoSites {
         });
   }
 
-  /** As `keelson status` does. The node then makes a quorum read, which may outlive its leader. */
-  void askStatus(Machine node) {
+  /**
+   * Tries to open a session there. The node then makes a quorum read, which may outlive its leader.
+   */
+  void knockAt(Machine node) {
     Workstation operator = cluster.addWorkstation();
     var _ =
         operator.submit(
             () -> {
               try (AdminClient admin = AdminClient.connect(optionsFor(List.of(node)), operator)) {
-                return admin.status(node.address()).node();
+                return admin.describe().nodes().size();
               } catch (KeelsonException e) {
                 return 0;
               }

@@ -214,9 +214,9 @@ class SecondSiteTest {
       mirror.crash();
       mirror.start();
       world.run(SECONDS);
-      sites.askStatus(mirror);
+      sites.knockAt(mirror);
     }
-    world.run(SECONDS);
+    world.run(40 * SECONDS); // A node that has just started is patient with its quorum reads.
     yard.forEach(Machine::crash);
     assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
 
@@ -458,6 +458,7 @@ class SecondSiteTest {
           db.lock(counter).close();
           return 0;
         });
+    Snapshot before = ben.call(Database::snapshot);
     Path file = folder.resolve("session");
     List<Checkout> locks = new ArrayList<>();
     List<Long> created = new ArrayList<>();
@@ -476,8 +477,11 @@ class SecondSiteTest {
                   return 0L;
                 }));
 
-    assertThat(ben.create(100)).hasSize(100);
+    assertThat(ben.read(counter)).isZero();
     assertThat(ben.<Boolean>call(_ -> locks.getFirst().isHeld())).isFalse();
+    assertThat(ben.create(100)).hasSize(100);
+    assertThatExceptionOfType(DatabaseReplacedException.class)
+        .isThrownBy(() -> ben.call(_ -> before.get(counter)));
     ben.call(
         db -> {
           try (EditingSession session = db.edit(file)) {
