@@ -37,9 +37,10 @@ public final class Session {
 
   public int callsInFlight;
 
-  // The number of its last call, and the first read index that was asked for after that arrived.
-  public long lastCall;
-  public long lastCallTicket;
+  /** Its last call that a caller waits for, or 0 once that is answered. */
+  public long awaitedCall;
+
+  public final RecentCalls recentCalls = new RecentCalls();
 
   ReadCredits.@Nullable Account readCredit;
 
