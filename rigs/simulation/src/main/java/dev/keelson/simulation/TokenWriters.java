@@ -5,6 +5,7 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.CommitLostException;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
@@ -150,8 +151,12 @@ final class TokenWriters {
     try {
       db.awaitSecondSite(commit);
       oracle.onAtBothSites(commit);
-    } catch (CommitLostException | UnavailableException | IllegalStateException e) {
+    } catch (CommitLostException | UnavailableException e) {
       world.trace().count("waits for the second site that failed", 1);
+    } catch (KeelsonException e) {
+      if (!String.valueOf(e.getMessage()).contains("no second site")) {
+        throw e;
+      }
     }
   }
 
