@@ -40,7 +40,7 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 - The first leader asked the lost site's clocks for the time, and waited 0.8 s for them.
 - The first node of a new site was given every shard, and might have had room for only a few. Until a shard has been whole somewhere, it is now handed to later nodes outright.
 
-An independent model tester then found these on real processes. Each has a test, except the three about `promote` and drained nodes, which were tried by hand.
+[An independent model tester](../measurements/independent-test-of-the-second-site.md) then found these on real processes, and reran them after the fixes. Those about `promote`, drained nodes and `--wait` have no test in the repository. The script for the first fails without the readmission's fix, but not without the quorum read's.
 
 | find | cause, and what was done |
 |---|---|
@@ -61,7 +61,9 @@ An independent model tester then found these on real processes. Each has a test,
 | All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
 | Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
 
-In two of those runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
+**The goal for p99, within a tenth, is not proved.** Those runs' latencies were cut off in the output. One run on four busy cores gave 13.6 ms without mirrors and 19.5 with them, 12.7 with the link cut and 13.0 at 20 kB/s. The tester's gave 11.7 and 8.4. No commit waits for a mirror, but the main site serves one more read of each value.
+
+In two of the three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
 
 ## Each rule, broken on purpose
 

@@ -31,7 +31,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.core.LaterCommits;
 import dev.keelson.server.core.Salvage;
-import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;

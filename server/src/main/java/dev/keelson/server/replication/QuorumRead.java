@@ -5,6 +5,7 @@ import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
 import dev.keelson.server.support.Latency;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;

@@ -7,6 +7,7 @@ import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Waiters;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;

@@ -2,8 +2,8 @@ package dev.keelson.server.sequencer;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.replication.Eras;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.Topology;
 
 /** What the first leader of a new era logs, before anything else is decided. */

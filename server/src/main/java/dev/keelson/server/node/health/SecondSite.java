@@ -1,7 +1,7 @@
 package dev.keelson.server.node.health;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.Eras;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

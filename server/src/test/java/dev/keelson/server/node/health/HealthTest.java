@@ -6,7 +6,7 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.host.BrokenBulkLinks;
-import dev.keelson.server.replication.Eras;
+import dev.keelson.server.wire.Eras;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

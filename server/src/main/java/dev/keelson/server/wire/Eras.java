@@ -1,4 +1,4 @@
-package dev.keelson.server.replication;
+package dev.keelson.server.wire;
 
 /**
  * Each take-over begins an <em>era</em>, which is the high bits of the log's terms and of its count
@@ -19,7 +19,7 @@ public final class Eras {
     return era << TERM_BITS;
   }
 
-  static long firstVoterChange(long era) {
+  public static long firstVoterChange(long era) {
     return era << VOTER_CHANGE_BITS;
   }
 }
