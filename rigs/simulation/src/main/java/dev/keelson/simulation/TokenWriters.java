@@ -98,15 +98,12 @@ final class TokenWriters {
 
   private <T> T visit(List<Machine> gateways, Function<Database, T> task) {
     Workstation visitor = cluster.addWorkstation();
-    return visitor
-        .submit(
-            () -> {
-              try (Database db = Client.connect(TwoSites.optionsFor(gateways), visitor)) {
-                return task.apply(db);
-              }
-            },
-            10 * Cluster.PATIENCE_MICROS)
-        .get();
+    return visitor.call(
+        () -> {
+          try (Database db = Client.connect(TwoSites.optionsFor(gateways), visitor)) {
+            return task.apply(db);
+          }
+        });
   }
 
   private long createShared(Database db) {

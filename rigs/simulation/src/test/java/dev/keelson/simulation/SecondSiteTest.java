@@ -31,9 +31,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.core.LaterCommits;
 import dev.keelson.server.core.Salvage;
-import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -59,6 +59,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mirrors 80 ms away: what they cost, what a take-over keeps, and who may serve afterwards. */
 class SecondSiteTest {
@@ -696,6 +697,51 @@ class SecondSiteTest {
         .isInstanceOf(TakeOverPlan.Ready.class);
 
     readAll(connect(options -> options), parts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until they give up their votes, the old site's nodes count as no whole mirrors",
+      withExceptions = AssertionError.class)
+  void theOldSiteCanTakeOverIfTheNewOneIsLostDuringASwitchOver() {
+    addSecondSite();
+    ann.increment(counter);
+    sites.switchOver();
+    sites.main().forEach(Machine::crash);
+    world.run(5 * SECONDS);
+
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It names the author of the version that the database has, as any clash does",
+      withExceptions = AssertionError.class)
+  void aClashOverALostValueBlamesNoSurvivingCommit() {
+    addSecondSite();
+    Path file = folder.resolve("session");
+    loseMainSiteAfter(
+        () -> {
+          ann.increment(counter);
+          return ann.call(
+              db -> {
+                try (EditingSession session = db.edit(file)) {
+                  session.write(
+                      "more", tx -> tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)}));
+                }
+                return 0L;
+              });
+        });
+    assertThat(ann.read(counter)).isZero();
+
+    List<EditingSession.Clash> clashes =
+        ann.call(
+            db -> {
+              try (EditingSession session = db.edit(file)) {
+                return session.clashes();
+              }
+            });
+    assertThat(clashes.getFirst().author()).isEmpty();
   }
 
   @Test
