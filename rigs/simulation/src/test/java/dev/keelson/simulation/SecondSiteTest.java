@@ -701,7 +701,7 @@ class SecondSiteTest {
 
   @Test
   @ExpectedToFail(
-      value = "Until they give up their votes, the old site's nodes count as no whole mirrors",
+      value = "The old site still has the votes, so it counts as a main site that answers",
       withExceptions = AssertionError.class)
   void theOldSiteCanTakeOverIfTheNewOneIsLostDuringASwitchOver() {
     addSecondSite();
