@@ -2,6 +2,7 @@ package dev.keelson.server.gateway.session;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -90,6 +91,15 @@ final class Holders {
       }
     }
     cells[2 * cell + 1] = union;
+  }
+
+  /** Visits each key, with at least the bits that are held. */
+  void forEach(LongLongBiConsumer visitor) {
+    for (int at = 0; at < cells.length; at += 2) {
+      if (cells[at] != 0) {
+        visitor.accept(~cells[at], cells[at + 1]);
+      }
+    }
   }
 
   /** Drops these seats from every key. */
