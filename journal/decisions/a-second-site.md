@@ -38,6 +38,7 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 - A client without a cache file did not remember its last commit, so it was never told of a loss. The oracle found that in 15 of its first 20 seeds.
 - Letting a mirror serve a neighbour only up to what it holds of *all* shards deadlocks as soon as two nodes feed each other. It serves by shard.
 - The first leader asked the lost site's clocks for the time, and waited 0.8 s for them.
+- A replica that is catching up may give up its queue and copy, since the shard's floor shows that a majority has those writes. That majority is at the main site, so with mirrors it does this only if it lacks a value. This came from reading, and has no test.
 - The first node of a new site was given every shard, and might have had room for only a few. Until a shard has been whole somewhere, it is now handed to later nodes outright.
 
 [An independent model tester](../measurements/independent-test-of-the-second-site.md) then found these on real processes, and reran them after the fixes. Those about `promote`, drained nodes and `--wait` have no test in the repository. The script for the first fails without the readmission's fix, but not without the quorum read's.
@@ -61,7 +62,7 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 | All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
 | Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
 
-**The goal for p99, within a tenth, is not proved.** Those runs' latencies were cut off in the output. One run on four busy cores gave 13.6 ms without mirrors and 19.5 with them, 12.7 with the link cut and 13.0 at 20 kB/s. The tester's gave 11.7 and 8.4. No commit waits for a mirror, but the main site serves one more read of each value.
+**The goal for p99, within a tenth, is not proved.** Those runs' latencies were cut off in the output. One run on four busy cores gave 13.6 ms without mirrors and 19.5 with them, 12.7 with the link cut and 13.0 at 20 kB/s. A second gave 9.9 and 8.7, and the tester's 11.7 and 8.4. No commit waits for a mirror, but the main site serves one more read of each value.
 
 In two of the three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
 
@@ -93,5 +94,6 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 - A clash that rests on a lost commit names the object's last surviving commit and its author, as after a restore.
 - A session that created objects in a shard which was opened after the point of loss cannot save them.
 - Without TLS, old nodes that were drained serve again if they are started.
+- The tester saw mirrors on a link of 150 kB/s hold no further commit for 30 s while they caught up with small values. Nobody followed that up.
 - No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.
 - The simulation's runs with two sites have their own workload and oracle, since the main oracle keeps commit numbers in bit sets. So locks, sessions and alternatives meet a take-over only in scripts, and tables not at all.

@@ -364,11 +364,18 @@ final class Replica {
     if (state == State.CATCHING_UP
         && replayThrough == NONE
         && !notes.hasReplayWindow()
-        && applied() < notes.floor()) {
+        && applied() < notes.floor()
+        && !mayBeTheOnlyCopy()) {
       finishDecision();
       copySince = applied();
       beginCopy(applied());
     }
+  }
+
+  /** The floor says nothing of a second site, whose nodes must keep the writes that they hold. */
+  private boolean mayBeTheOnlyCopy() {
+    return feed.ledger().topology().hasMirrors()
+        && (queue.isEmpty() || !lacksValues(queue.getFirst()));
   }
 
   /** Voids the calls in flight, and gives up its history. */
