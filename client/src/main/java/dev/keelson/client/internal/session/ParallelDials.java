@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * known to have been reachable.
  *
  * <p>The pause between two dials doubles, so thousands of clients that wait for busy nodes add only
- * a few handshakes each. Once half of the client's timeout has passed in silence, it dials all the
- * addresses that it was given.
+ * a few handshakes each. It is longer still while two nodes have taken a connection and not
+ * answered. Once half of the client's timeout has passed in silence, it dials all the addresses
+ * that it was given.
  *
  * <p>The client's lock guards it.
  */
 final class ParallelDials {
   private static final int FIRST_DIAL_TICKS = 2;
+  private static final int BUSY_FACTOR = 4;
 
   private final Standby.Factory standbys;
   private final KnownGateways gateways;
@@ -45,8 +47,10 @@ final class ParallelDials {
   }
 
   /** The session's new connection to this address has been silent for a tick. */
-  void onSilentTick(String connecting) {
-    if (++silentTicks >= nextDialTicks) {
+  void onSilentTick(String connecting, boolean isQueued) {
+    // One node that takes a connection and says nothing may be frozen. Two are more likely busy.
+    boolean areBusy = isQueued && dials.stream().anyMatch(Standby::isQueued);
+    if (++silentTicks >= (areBusy ? BUSY_FACTOR : 1) * nextDialTicks) {
       nextDialTicks *= 2;
       dial(gateways.all().reversed(), connecting, 1);
     }
