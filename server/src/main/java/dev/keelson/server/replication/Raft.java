@@ -398,6 +398,10 @@ public final class Raft {
         context.lagMicros());
   }
 
+  int memberCount() {
+    return machine.members().size();
+  }
+
   long identity() {
     return machine.identity();
   }
