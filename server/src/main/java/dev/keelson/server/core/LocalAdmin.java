@@ -100,16 +100,20 @@ final class LocalAdmin {
     return Credentials.Subject.ofNode(context.node()).name();
   }
 
-  RevocationSources revocationSources() {
+  /** A second site that is silent may have taken over, and have drained this node since. */
+  RevocationSources revocationSources(boolean missesSecondSite) {
     boolean hasLeader = raft.leader() != 0;
     Ledger ledger = hasLeader ? feed.ledger() : ledgerOfWholeLog();
     List<String> peers =
-        ledger.topology().nodes().stream()
-            .filter(node -> node.id() != context.node())
-            .map(Topology.Node::address)
-            .toList();
+        (hasLeader ? ledger.topology().mirrorNodes() : ledger.topology().everyNode())
+            .stream()
+                .filter(node -> node.id() != context.node())
+                .map(Topology.Node::address)
+                .toList();
     return new RevocationSources(
-        hasLeader ? Source.NONE : new Source(List.of(ledger.identity()), peers),
+        hasLeader && !missesSecondSite
+            ? Source.NONE
+            : new Source(List.of(ledger.identity()), peers),
         ledger.isRehearsal()
             ? new Source(
                 RestoreSource.replacedIn(ledger.source()),
@@ -127,7 +131,7 @@ final class LocalAdmin {
         whole.source(),
         lastCommitOf(whole),
         Stream.of(whole, feed.ledger())
-            .flatMap(ledger -> ledger.topology().nodes().stream())
+            .flatMap(ledger -> ledger.topology().everyNode().stream())
             .map(node -> new Reply.OwnLog.Member(node.id(), node.address()))
             .distinct()
             .toList(),
@@ -214,15 +218,7 @@ final class LocalAdmin {
   }
 
   private Ledger ledgerOfWholeLog() {
-    Ledger whole = feed.ledger().copy();
-    raft.unapplied()
-        .map(Batch.CODEC::decode)
-        .forEach(
-            batch -> {
-              whole.advanceTo(batch.timeMillis());
-              batch.commands().forEach(whole::apply);
-            });
-    return whole;
+    return feed.ledgerAfter(raft.unapplied());
   }
 
   private Reply refusal(String why) {

@@ -5,6 +5,7 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +37,13 @@ final class Reachability {
 
   void tick() {
     if (feed.identity() != 0 && period.isDue(context.now())) {
-      heardMicros.keySet().retainAll(feed.members());
-      feed.members().stream().filter(node -> node != context.node()).forEach(this::greet);
+      heardMicros.keySet().retainAll(feed.everyMember());
+      feed.everyMember().stream().filter(node -> node != context.node()).forEach(this::greet);
     }
   }
 
   void onHere(int from, PeerMessage.Here here) {
-    if (here.identity() == feed.identity() && feed.members().contains(from)) {
+    if (here.identity() == feed.identity() && feed.everyMember().contains(from)) {
       heardMicros.put(from, context.now());
       if (here.hearsYou()) {
         gateways.accept(new ToGateway.Heard(from));
@@ -52,8 +53,10 @@ final class Reachability {
     }
   }
 
+  /** Of this node's own site. */
   List<Integer> unheard() {
-    return feed.members().stream()
+    return feed.ledger().topology().siteOf(context.node()).nodes().stream()
+        .map(Topology.Node::id)
         .filter(node -> node != context.node() && !isHeard(node))
         .toList();
   }

@@ -42,6 +42,9 @@ final class Survivor {
   /** In order: all that wrote a shard above its floor in {@link #committed}, and some more. */
   final List<Logged> decisions = new ArrayList<>();
 
+  /** The encoded batches that follow {@link #committed}. */
+  final List<byte[]> tail = new ArrayList<>();
+
   final long lastTerm;
   final long lastIndex;
 
@@ -105,6 +108,7 @@ final class Survivor {
     }
     for (LogEntry entry : tail) {
       if (entry.body() instanceof LogEntry.Data data) {
+        this.tail.add(data.bytes());
         apply(Batch.CODEC.decode(data.bytes()));
       }
     }

@@ -5,6 +5,7 @@ import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
 import dev.keelson.server.support.Latency;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;
@@ -232,7 +233,7 @@ public final class QuorumRead {
         leaders = answer;
       }
     }
-    if (leaders == null || raft.isOutdated()) {
+    if (leaders == null || raft.isOutdated() || Eras.of(leaders.term()) < raft.era()) {
       return false;
     }
     List<Integer> agreeing = new ArrayList<>();
@@ -253,7 +254,10 @@ public final class QuorumRead {
     for (int voter : quick) {
       lagMicros = Math.max(lagMicros, Objects.requireNonNull(answers.get(voter)).lagMicros());
     }
-    raft.whenApplied(leaders.commitIndex(), () -> round.tasks.forEach(Runnable::run));
+    raft.whenApplied(
+        leaders.commitIndex(),
+        () -> round.tasks.forEach(Runnable::run),
+        () -> waitingForNext.addAll(round.tasks));
     return true;
   }
 }

@@ -6,6 +6,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
+import dev.keelson.protocol.Version;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.history.CommitLog;
@@ -21,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers questions about the log of commits or an object's versions, from any node that has that
@@ -82,8 +85,14 @@ public final class LogReads {
           sessions.answer(session, call, TOO_OLD);
 
       case Request.Log(long after, int most) when after >= 0 && most > 0 -> {
-        if (after >= newest) {
+        // The number before the take-over's own is how a client asks for that one.
+        if (feed.ledger().checkNotLost(after) instanceof Reply.Refused lost
+            && feed.ledger().checkNotLost(after + 1) != null) {
+          sessions.answer(session, call, lost);
+        } else if (after >= newest) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
+        } else if (takeOverAt(after + 1) instanceof TakeOver skip) {
+          sessions.answer(session, call, recordOf(skip, skip.resumedAt()));
         } else {
           // Another node may be further on than this gateway, whose answers move the cache.
           int count = Math.clamp(newest - after, 1, Math.min(most, Limits.LOG_COMMITS));
@@ -96,6 +105,8 @@ public final class LogReads {
         long[] wanted = Arrays.stream(numbers).takeWhile(number -> number > horizon).toArray();
         if (wanted.length == 0) {
           sessions.answer(session, call, TOO_OLD);
+        } else if (takeOverAt(wanted[0]) instanceof TakeOver skip) {
+          sessions.answer(session, call, recordOf(skip, wanted[0]));
         } else {
           long needed = Arrays.stream(wanted).max().orElseThrow();
           list(session, call, CommitLog.SHARD, new PeerMessage.CommitsAt(needed, wanted));
@@ -141,6 +152,20 @@ public final class LogReads {
           sessions.refuse(
               session, call, Reason.INVALID, "The call names a commit that cannot exist");
     }
+  }
+
+  /** The take-over that skipped this number, or went on from it; or null. */
+  private @Nullable TakeOver takeOverAt(long number) {
+    return feed.ledger().takeOvers().stream()
+        .filter(one -> one.lastKept() < number && number <= one.resumedAt())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** No node stores it. The nodes' own answers end before such a number. */
+  private Reply recordOf(TakeOver takeOver, long number) {
+    byte[] record = CommitRecord.CODEC.at(feed.ledger().version()).encode(takeOver.record());
+    return new Reply.Scanned(List.of(Version.value(CommitLog.idOf(number), number, record)), 0);
   }
 
   private boolean isValid(Request.VersionsAt request, long newest) {
