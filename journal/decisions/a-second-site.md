@@ -66,6 +66,8 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 
 In two of the three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
 
+In the simulation, the last 272 runs with two sites (152 seeds, on four builds) had no failure. A cluster without a second site was not timed against the build before.
+
 ## Each rule, broken on purpose
 
 The numbers are the scripts of `SecondSiteTest` that then fail.
@@ -91,6 +93,7 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
 - The Python package has no `onLostCommits`. Its programs follow a take-over, the bridge logs the loss, and `await_second_site` says whether a commit is lost.
+- Closing an alternative after a take-over logs a stack trace.
 - A clash that rests on a lost commit names the object's last surviving commit and its author, as after a restore.
 - A session that created objects in a shard which was opened after the point of loss cannot save them.
 - Without TLS, old nodes that were drained serve again if they are started.
