@@ -60,3 +60,4 @@ I had expected the peers' history reads to be the cause, and they were a lesser 
 - The history is fetched as fast as it comes. Pacing it would lower p99, and delay a healthy `status`.
 - The process takes 2 to 6 s to listen, and its merges compete with its copy for the disk.
 - One torture run of 60 s (seed 7001, machine load 90) lost nothing, and **failed**: three updates of one workstation gave up after 4 s of waiting for reservations, during `slow-site`. That was not traced, and no node was catching up by that fault.
+- Seed 7002 with only `kill`, `wipe`, `pause` and `roll-back` passed, and so did 450 seeds of the simulation.
