@@ -17,7 +17,7 @@ A node that has taken the connection is frozen or busy, and dialling it again he
 
 ## Figures
 
-Simulated, three nodes that all restart, and 100 updates in the next 20 s. The changes were measured only together, and **not on real processes.** Each row is one run unless it says otherwise.
+Simulated, three nodes that all restart, and 100 updates in the next 20 s. The changes were measured only together. Each row is one run unless it says otherwise.
 
 | load | before | after |
 |---|---|---|
@@ -27,6 +27,9 @@ Simulated, three nodes that all restart, and 100 updates in the next 20 s. The c
 | 2,000 workstations, 1 ms an event: calls that fail | 0 | 0 |
 | 1,000 workstations of which 500 hold locks, 1 ms an event: calls that fail | 38 | 2 |
 | No restart, nodes that slow down: seeds on which updates of separate objects time out | About one in seven | 0 of 100, and 1 of 100 after other changes |
+
+**Real processes showed no gain.** [One run](../measurements/reconnect-storm.diff) with 1,000 lock holders had 926 failed calls and 4 locks taken, against 8 to 243 and 0 to 3 before. The shared machine had over twice the load by then, and the leader [moved 644 workstations among cold nodes](the-leader-moves-workstations.md#what-failed), which it no longer does.
+In all three runs the first call succeeded only after 20 to 24 s, and hardly any opening was given up. So the nodes' own start dominates there, and the runs cannot judge this change.
 
 ## A jump in the round trip
 

@@ -14,7 +14,8 @@ Each gateway measures what a read waits there: for the thread, for admission, an
 - After each such report, the leader names a destination for a quarter of its sessions. Active workstations go, and the writers of hot objects go last.
 - The node gets no referrals for 16 s, and for twice as long after each relapse. A leader takes the hot writers again as soon as it is quick.
 - No node takes more than it would if a fifth of the nodes were lost, and none that is late itself takes any.
-- Nobody is moved while the median is over 100 ms, or with under eight sessions a node.
+- A node with 1.5 times the mean number of sessions gets no referrals either.
+- Nobody is moved while the median is over 100 ms, with under eight sessions a node, or in the first 30 s of the leader's process.
 
 A workstation keeps its cache, which is checked as after any move. Clients of 0.6.0 follow too, since they are sent the `Leave` that they know.
 
@@ -23,7 +24,7 @@ A leader that is late and does get that much is full of its own work. No symptom
 
 ## Figures
 
-Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 workstations, and the busiest follower stopped for a third of the time. Each cell is the reads' p99 in ms, in that second. Each row is one run.
+Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 workstations, and the busiest follower stopped for a third of the time. Each cell is the reads' p99 in ms, in that second. Each row is one run, from before the limit on referrals and the leader's first 30 s.
 
 | gateways' load | build | before | 2nd second | 4th | 6th | 7th |
 |---|---|---|---|---|---|---|
@@ -42,6 +43,8 @@ The worst wait of the second row was 2.9 s. Real nodes on one machine never fell
 | No limit on what a node takes | The backlog went along with the workstations, so their new nodes were judged slow in turn. The last open one had 154 sessions of 316, and the cluster carried two thirds of the load |
 | A first closure of 4 s | The node was refilled, and the p99 was 239 again in the 10th second |
 | Moving idle workstations too, and in any overload | Two scripts of `StarvedNodesTest` failed. Nodes that are seconds behind have no time for handshakes |
+| Closing nodes to evacuations too, with no limit on referrals | On six separate servers, of which hosts robbed three, the one quiet node got 1,817 sessions of 3,000, and `crowd` carried 28,000 of 40,000. By reading, referrals and evacuations had only that node left. Both are changed, and **that run was not repeated** |
+| Judging from the start | After a restart of three real nodes on overloaded cores, 644 of 1,000 workstations were moved among cold nodes |
 | [A leader that hands over when 5 ms late](a-leader-that-is-a-little-late.diff), not 20 | Worse than staying: reads' p99 went from 41 to 85 to 100. The old leader is avoided and the new one spared, which leaves four gateways of six. Staying was within twice the healthy p99 for reads and updates. The plan's was 117 to 183, against 76 to 83 |
 
 **Not built:** a race in the client, which pings two gateways side by side. A study's prototype cured the same case. But it needs a new client, each workstation decides alone, and [extra dials make overloaded nodes collapse](../a-stall-taken-for-a-queue.md).

@@ -39,6 +39,12 @@ final class Homes {
   /** A slow node sends this part of its sessions away after each report. */
   private static final double SHED = 1.0 / 4;
 
+  /** A node with this many times the mean takes no referrals, or the last sound one would get all. */
+  private static final double CROWDED = 1.5;
+
+  /** After all nodes have started, each in turn is slow while it compiles and checks caches. */
+  private static final long WARM_UP_MICROS = 30_000_000;
+
   /** A node's last report, and the sessions that it will have after the moves ordered since. */
   private static final class Heard {
     final int node;
@@ -61,6 +67,7 @@ final class Homes {
   private final Roster roster = new Roster();
   private final SlowGateways slow = new SlowGateways();
   private HomeTable table = HomeTable.EMPTY;
+  private final long warmMicros;
   private long dueMicros;
 
   /** Whether it has heard from everybody since it began to lead. */
@@ -71,6 +78,7 @@ final class Homes {
     this.raft = raft;
     this.feed = feed;
     dueMicros = context.now() + SILENT_MICROS;
+    warmMicros = context.now() + WARM_UP_MICROS;
   }
 
   void onReport(int from, LoadReport load) {
@@ -84,7 +92,7 @@ final class Homes {
     }
     List<LoadReport> all = members().stream().map(member -> member.load).toList();
     int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
-    if (sessions >= FEW_SESSIONS * all.size() && slow.judge(from, load, all, context.now())) {
+    if (context.now() >= warmMicros && sessions >= FEW_SESSIONS * all.size() && slow.judge(from, load, all, context.now())) {
       // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
       move(
           heard,
@@ -172,7 +180,13 @@ final class Homes {
 
   private void tell(Heard to, int emptiest, int permille, List<Integer> moves) {
     List<Integer> members = List.copyOf(roster.members());
-    List<Integer> closed = members.stream().filter(this::isClosed).toList();
+    double mean = serving().stream().mapToInt(heard -> heard.sessions).average().orElse(0);
+    double most = CROWDED * mean + FEW_SESSIONS;
+    List<Integer> closed =
+        members().stream()
+            .filter(heard -> isClosed(heard.node) || (heard.node != context.node() && heard.sessions > most))
+            .map(heard -> heard.node)
+            .toList();
     context.send(to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves));
   }
 

@@ -423,7 +423,7 @@ public sealed interface PeerMessage {
    * @param permille how many of its sessions the receiver should refer there, from those that have
    *     no home
    * @param roster the nodes that should serve workstations. If it is empty, any may
-   * @param closed those of them that are slow, and take no more for now
+   * @param closed those of them that are slow or crowded, and take no more for now
    * @param moves for each session that the receiver should send away at once, the node to go to
    */
   @Tag(16)
