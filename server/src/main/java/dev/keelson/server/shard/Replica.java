@@ -23,6 +23,7 @@ import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.ShardsImage;
 import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -147,6 +148,9 @@ final class Replica {
   private boolean borrowed;
   private boolean repairing;
 
+  /** The newest version that came from a peer. Only a checkpoint makes such a one durable. */
+  private long borrowedThrough;
+
   /** The memory for the repair of the first decision, while that makes progress. */
   private Credits.@Nullable Claim room;
 
@@ -207,9 +211,24 @@ final class Replica {
 
   /** Whether it, or a move of its shard, waits until what it has applied is stored. */
   boolean needsCheckpoint() {
-    long changedAt = feed.ledger().topology().shards().get(shard).changedAt();
+    Topology topology = feed.ledger().topology();
+    long changedAt = topology.siteOf(context.node()).shards().get(shard).changedAt();
     return state == State.SAVING
+        || (checkpointed < borrowedThrough && topology.isMirror(context.node()) && isUpToDate())
         || (isReady() && checkpointed < changedAt && applied() >= changedAt);
+  }
+
+  /** Whether this node's disk alone gives the shard as of the last decision. */
+  boolean isSelfContained() {
+    return checkpointed >= borrowedThrough && isUpToDate();
+  }
+
+  private boolean isUpToDate() {
+    return state != State.COPYING
+        && queue.isEmpty()
+        && replayThrough == NONE
+        && applied() >= readableFrom
+        && isWholeAt(applied());
   }
 
   /** Whether it lacks writes that its disk has no room for. */
@@ -345,11 +364,18 @@ final class Replica {
     if (state == State.CATCHING_UP
         && replayThrough == NONE
         && !notes.hasReplayWindow()
-        && applied() < notes.floor()) {
+        && applied() < notes.floor()
+        && !mayBeTheOnlyCopy()) {
       finishDecision();
       copySince = applied();
       beginCopy(applied());
     }
+  }
+
+  /** The floor says nothing of a second site, whose nodes must keep the writes that they hold. */
+  private boolean mayBeTheOnlyCopy() {
+    return feed.ledger().topology().hasMirrors()
+        && (queue.isEmpty() || !lacksValues(queue.getFirst()));
   }
 
   /** Voids the calls in flight, and gives up its history. */
@@ -716,6 +742,7 @@ final class Replica {
   }
 
   private void addBorrowed(Version version) {
+    borrowedThrough = Math.max(borrowedThrough, version.number());
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());

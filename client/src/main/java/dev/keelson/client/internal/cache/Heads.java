@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -37,5 +38,20 @@ final class Heads {
       }
     }
     return found;
+  }
+
+  /** The opposite of {@link #of}. */
+  static List<Version> versionsOf(Page page) {
+    List<Version> versions = new ArrayList<>();
+    for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+      long id = Ids.of(page.id, Long.numberOfTrailingZeros(rest));
+      Copy head = page.head(Ids.slot(id));
+      if (head.value() instanceof byte[] value) {
+        versions.add(Version.value(id, head.number(), value));
+      } else if (head.number() != 0) {
+        versions.add(Version.mark(id, head.number(), !head.exists()));
+      }
+    }
+    return versions;
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
@@ -13,6 +14,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +155,17 @@ public final class Session {
   public void addParticipant(Participant participant) {
     try (var held = lock()) {
       participants.add(participant);
+    }
+  }
+
+  /** The database's, oldest first. Needs the client's lock. */
+  public List<TakeOver> takeOvers() {
+    return answers.takeOvers;
+  }
+
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    try (var held = lock()) {
+      answers.losses.addListener(listener);
     }
   }
 
