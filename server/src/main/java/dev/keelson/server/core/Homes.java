@@ -39,7 +39,9 @@ final class Homes {
   /** A slow node sends this part of its sessions away after each report. */
   private static final double SHED = 1.0 / 4;
 
-  /** A node with this many times the mean takes no referrals, or the last sound one would get all. */
+  /**
+   * A node with this many times the mean takes no referrals, or the last sound one would get all.
+   */
   private static final double CROWDED = 1.5;
 
   /** After all nodes have started, each in turn is slow while it compiles and checks caches. */
@@ -92,7 +94,9 @@ final class Homes {
     }
     List<LoadReport> all = members().stream().map(member -> member.load).toList();
     int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
-    if (context.now() >= warmMicros && sessions >= FEW_SESSIONS * all.size() && slow.judge(from, load, all, context.now())) {
+    if (context.now() >= warmMicros
+        && sessions >= FEW_SESSIONS * all.size()
+        && slow.judge(from, load, all, context.now())) {
       // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
       move(
           heard,
@@ -184,7 +188,9 @@ final class Homes {
     double most = CROWDED * mean + FEW_SESSIONS;
     List<Integer> closed =
         members().stream()
-            .filter(heard -> isClosed(heard.node) || (heard.node != context.node() && heard.sessions > most))
+            .filter(
+                heard ->
+                    isClosed(heard.node) || (heard.node != context.node() && heard.sessions > most))
             .map(heard -> heard.node)
             .toList();
     context.send(to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves));

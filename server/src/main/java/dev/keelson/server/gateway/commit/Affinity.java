@@ -118,8 +118,7 @@ public final class Affinity {
             .filter(node -> !node.draining() && !context.avoids(node.id()))
             .filter(node -> node.id() != log.leader() || !sparesLeader(topology))
             .toList();
-    List<Topology.Node> open =
-        preferring(sound, node -> roster.contains(node.id()));
+    List<Topology.Node> open = preferring(sound, node -> roster.contains(node.id()));
     // The replicas of a large cluster's shard seldom serve, and the one that does would get all.
     return open.size() == sound.size()
             && writer.affinity.writes.load(context.now()) instanceof WriterLoad load
