@@ -41,6 +41,15 @@ All scripts ran on these at `0f8fce2a`. None of the failures that were traced is
 | Three other cases of `FullLinksAndDisksTest`, `TableWritersTest`, `ContentionTest.hotWritersWait...` and `DeckPlanTest.aDistantSaveIsLate...` | One each | Not traced | Each missed a bound on errors, attempts, waits or handovers |
 | `StarvedNodesTest`, a restart and one sum | 5 and 2 seeds | Not traced | Both loads are known issues when they are a little heavier |
 
+Some scripts on contention bound a random load, and have no order to force. Their failures are the system's, and were not traced. They were run before and after [races](decisions/quick-updates-race.md):
+
+| script | before | after |
+|---|---|---|
+| `ContentionTest.hotWritersWait...` | 2 of 50 | 4 of 50 |
+| `TableWritersTest.underOneAttempt...` | 2 of 25 | 1 of 15 |
+| `DeckPlanTest.aDistantSaveIsLate...` | 1 of 50 | 1 of 26 |
+| `SettlingTest.aWorkstationThatAlsoChanges...` | 1 of 90 | 0 of 21. On a quick network the plan was just at the threshold of heat, by reading. Beginning with ten hot changes did not mend it |
+
 ## Other tests
 
 | test | state |

@@ -1,0 +1,52 @@
+# Quick updates race, and a familiar change reserves first
+
+**This holds.** It narrows what [one definition of heat](../one-heat.md) and [reservations](../reservations.md) reserve.
+
+## The problem
+
+At a round trip of 3 ms, `swarm`'s updates had a p99 of a second, and [nine tenths of it were waits for reservations](../measurements/where-the-round-trips-go.md). An object that changed three times a second counted as hot.
+Two losses on a busy page mostly share an object, so the loser reserved all that it needed. A holder then sent the next writers back to reserve too. The assemblies' queues became one chain.
+
+## The rules
+
+| | before | now |
+|---|---|---|
+| An object is hot for a quick update | If it changes during one update in twenty | During two in five, or 15 times a second. Long bodies and the splitting of indexes keep one in twenty |
+| A quick loser reserves | After two losses that share an object, or four | After a loss that brings no new object, after 32, or after four that take half a second |
+| A commit that meets a holder is sent back to reserve | If it is small | Only if it could then be deferred |
+| A change of a hot object | Refreshes, runs, reserves and may run again | After three alike, reserves at its first hot read |
+
+"No new object" keeps the promise that a body which waits for its own write fails after three or four attempts. A plain count of losses would have broken it.
+
+## In the simulation
+
+Real nodes and clients on a virtual clock, with the benchmark's walks and audit, and no cost for CPU: six nodes, 2,000 updates a second, a round trip of 3 ms with a p99 of 18, and two serial writers of the plan. Runs of 10 s. Times are in ms.
+"The plan" is a writer's mean time for a change, without its queue. The last row also has other changes, to read-ahead and to referrals.
+
+| seed 2, unless it says otherwise | updates' p99 | attempts | the plan |
+|---|---|---|---|
+| Before, seeds 1, 2 and 3 | 499, 1,524, 1,066 | 1.59, 1.62, 1.60 | 31.9, 33.2 |
+| Hot at one in four, and 16 losses | 282 | 1.76 | 31.4 |
+| That, reserving first, and without the rule of no new object | 288 | 1.81 | 30.2 |
+| The same with 32 losses. New readers wait once for a writer that holds | 251 | 1.78 | 29.2 |
+| Hot at two in five, 16 losses, both rules. New readers wait twice | 227 | 1.76 | 29.0 |
+| Hot at two in five, 32 losses. No loser is sent back | 223 | 1.80 | 29.2 |
+| **As chosen,** seeds 1, 2 and 3 | **186, 244, 222** | 1.66, 1.83, 1.80 | 30.3, 30.5, 30.4 |
+
+The rows differ in several things each, and one seed is noisy. So only the race as a whole is shown to gain. Reserving first saves one request, and 1 to 3 ms.
+With 3,000 updates a second of which three in five read the plan, p99 went from 88 to 82 and the plan from 30.2 to 27.3. At a round trip of 0.6 ms both stayed level.
+Where threads are full, as in `OverloadTest`, the second row's rules carried 15,462 and 9,218 updates a second, against 13,059 and 7,993.
+
+## What failed, and wrong guesses
+
+- **Readers that wait for a writer which holds,** and not only for its commit: one more condition in `Reservation.goesBeside`. The plan gained about 1 ms, and its readers lost 2 to 4. Not kept.
+- **Sending no loser back.** A writer of the plan with a stale cache loses once before it knows that the plan is hot. It then stood in the way of the deferring writers, which `DeferredValuesTest` showed.
+- **One threshold for reserving and for splitting.** A table's crowded leaves were split later. On twelve seeds of `TableWritersTest`'s crowd the mean share of lost attempts rose from 7.3 to 8.4%, and the worst from 8.4 to 13.7. With a threshold of their own they are 7.0 and 9.9.
+- **Removing the refresh was expected to save a whole round trip.** About half of it was hidden behind the readers.
+
+## What is left
+
+- The slowest updates read both the plan and a busy page. They wait for the plan in each of about twelve attempts, which is two fifths of their time.
+- Five sixths of a serial change are its commit, which waits for the slowest reader. Its acknowledgement cannot come sooner: a read that began after it would have to see the change, and those readers would lose. Only a shorter commit for the readers would help. The simulated p99 with its queue is still 350 to 450 ms.
+- Putting retries in the log was not tried.
+- There is more code than before, not less.
