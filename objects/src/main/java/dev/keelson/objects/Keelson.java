@@ -9,6 +9,7 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.Watch;
@@ -349,6 +350,24 @@ public final class Keelson implements AutoCloseable {
   /** The same connection and cache, as ids and bytes. */
   public Database raw() {
     return database;
+  }
+
+  /**
+   * Waits until the commit would survive the loss of the main site.
+   *
+   * @see Database#awaitSecondSite
+   */
+  public void awaitSecondSite(long commit) {
+    database.awaitSecondSite(commit);
+  }
+
+  /**
+   * Tells the listener when a take-over has lost commits that this workstation had seen.
+   *
+   * @see Database#onLostCommits
+   */
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    database.onLostCommits(listener);
   }
 
   /**

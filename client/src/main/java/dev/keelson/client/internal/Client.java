@@ -11,6 +11,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LostCommits;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Outcome;
@@ -358,6 +359,17 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   /** For the command that takes back these commits, which must be in order. */
   public Revert revertOf(List<Long> commits) {
     return history.revertOf(commits);
+  }
+
+  @Override
+  public void awaitSecondSite(long commit) {
+    bodies.checkOutside("awaitSecondSite");
+    new SecondSiteWait(session, timeoutNanos).forCommit(commit);
+  }
+
+  @Override
+  public void onLostCommits(Consumer<LostCommits> listener) {
+    session.onLostCommits(listener);
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.LocalReplicas;
@@ -51,6 +52,7 @@ final class Gateways implements LedgerView.Listener {
   private final Feed feed;
   private final Shards shards;
   private final LocalAdmin localAdmin;
+  private final Mirroring mirroring;
   private final Supplier<NodeStatus> status;
   private final List<Link> links = new ArrayList<>();
   private final ContentionCounts contention = new ContentionCounts();
@@ -73,6 +75,7 @@ final class Gateways implements LedgerView.Listener {
       Feed feed,
       Shards shards,
       LocalAdmin localAdmin,
+      Mirroring mirroring,
       Supplier<NodeStatus> status) {
     this.context = context;
     this.routing = routing;
@@ -81,6 +84,7 @@ final class Gateways implements LedgerView.Listener {
     this.feed = feed;
     this.shards = shards;
     this.localAdmin = localAdmin;
+    this.mirroring = mirroring;
     this.status = status;
     this.previews = new Previews(context.tuning().retainedLogBytes() / 8);
     for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
@@ -177,6 +181,7 @@ final class Gateways implements LedgerView.Listener {
   void reportLoad() {
     Topology topology = feed.ledger().topology();
     if (raft.leader() != 0
+        && !topology.isMirror(context.node())
         && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
       List<WriterLoad> writers =
           links.stream().flatMap(link -> link.report.writers().stream()).toList();
@@ -270,6 +275,9 @@ final class Gateways implements LedgerView.Listener {
         case ToCore.Introduce(long call, String admin, Request.Admin.Introduce request) ->
             answer(call, localAdmin.introduce(admin, request));
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
+        case ToCore.AskCut(long call) -> answer(call, mirroring.describeCut());
+        case ToCore.TakeOver(long call, String admin, Request.Admin.OfTakeOver step) ->
+            mirroring.carryOut(admin, step, reply -> answer(call, reply));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.Suspend(long call, String admin, Request.Admin.Suspend request) ->
             answer(call, localAdmin.suspend(admin, request));

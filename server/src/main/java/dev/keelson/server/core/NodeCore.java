@@ -20,6 +20,7 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.ledger.RestoreSource;
+import dev.keelson.server.mirror.Mirroring;
 import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
@@ -74,6 +75,7 @@ public final class NodeCore implements NodeLogic {
   private final Soundings soundings;
   private final Readmission readmission;
   private final LedgerDigests digests;
+  private final Mirroring mirroring;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private Consumer<Staged> rescue;
@@ -133,8 +135,20 @@ public final class NodeCore implements NodeLogic {
     AddressBook addresses = new AddressBook(context);
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
     proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
+    reachability = new Reachability(context, feed, this::publish);
+    mirroring =
+        new Mirroring(
+            new Mirroring.Parts(
+                context,
+                raft,
+                feed,
+                shards,
+                reader,
+                other -> !reachability.isOverdue(other),
+                addresses::follow));
     gateways =
-        new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
+        new Gateways(
+            context, routing, raft, quorumRead, feed, shards, localAdmin, mirroring, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -177,8 +191,8 @@ public final class NodeCore implements NodeLogic {
     digests = new LedgerDigests(context, raft, feed);
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
+
     homes = new Homes(context, raft, feed);
-    reachability = new Reachability(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
@@ -204,7 +218,12 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToLog toLog -> raft.onMessage(from, toLog);
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
-      case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
+      case PeerMessage.ToShards toShards -> {
+        if (!mirroring.takes(from, toShards)) {
+          shards.onMessage(from, toShards);
+        }
+      }
+      case PeerMessage.OfMirrors ofMirrors -> mirroring.onMessage(from, ofMirrors);
       case PeerMessage.Here here -> reachability.onHere(from, here);
       case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
       case PeerMessage.LeaseStamp stamp -> {
@@ -249,6 +268,7 @@ public final class NodeCore implements NodeLogic {
     soundings.onLinkDown(node);
     raft.onLinkDown(node);
     reader.onLinkDown(node);
+    mirroring.onLinkDown(node);
     gateways.publish(new ToGateway.LinkDown(node));
     proposals.onLinkDown(node);
   }
@@ -276,6 +296,7 @@ public final class NodeCore implements NodeLogic {
     }
     do {
       shards.step();
+      mirroring.step();
       raft.runWaiters();
       proposals.step();
       quorumRead.step();
@@ -298,32 +319,9 @@ public final class NodeCore implements NodeLogic {
   public NodeStatus status() {
     Ledger ledger = feed.ledger();
     Topology topology = ledger.topology();
-    List<NodeStatus.Member> members =
-        topology.nodes().stream()
-            .map(
-                node ->
-                    new NodeStatus.Member(
-                        node.id(),
-                        node.address(),
-                        node.zone(),
-                        raft.voters().contains(node.id()),
-                        node.draining(),
-                        node.maintenanceLeftAt(ledger.timeMillis())))
-            .toList();
-    List<NodeStatus.Shard> placed = new ArrayList<>();
-    for (Topology.Placement placement : topology.shards()) {
-      Ledger.ShardNotes notes = ledger.shard(placed.size());
-      placed.add(
-          new NodeStatus.Shard(
-              placed.size(),
-              placement.replicas(),
-              placement.joining() != 0 ? placement.joining() : placement.leaving(),
-              notes.nextPage(),
-              notes.bytes(),
-              notes.noGrowth()));
-    }
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
+    gauges.addAll(mirroring.gauges());
     gauges.addAll(shards.history().gauges());
     gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
     gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
@@ -344,8 +342,8 @@ public final class NodeCore implements NodeLogic {
         raft.term(),
         ledger.commitNumber(),
         waiting(),
-        members,
-        placed,
+        membersOf(topology.nodes()),
+        shardsOf(topology.shards()),
         counters,
         gauges,
         gateways.contended(),
@@ -353,12 +351,44 @@ public final class NodeCore implements NodeLogic {
         AgentContext.latencies(agents),
         standing(),
         NodeStatus.Releases.of(
-            ledger.version(), ledger.releases().oldestClient(), gateways.clients()));
+            ledger.version(), ledger.releases().oldestClient(), gateways.clients()),
+        membersOf(topology.mirrorNodes()),
+        shardsOf(topology.mirrorShards()));
+  }
+
+  private List<NodeStatus.Member> membersOf(List<Topology.Node> site) {
+    return site.stream()
+        .map(
+            node ->
+                new NodeStatus.Member(
+                    node.id(),
+                    node.address(),
+                    node.zone(),
+                    raft.voters().contains(node.id()),
+                    node.draining(),
+                    node.maintenanceLeftAt(feed.ledger().timeMillis())))
+        .toList();
+  }
+
+  private List<NodeStatus.Shard> shardsOf(List<Topology.Placement> site) {
+    List<NodeStatus.Shard> placed = new ArrayList<>();
+    for (Topology.Placement placement : site) {
+      Ledger.ShardNotes notes = feed.ledger().shard(placed.size());
+      placed.add(
+          new NodeStatus.Shard(
+              placed.size(),
+              placement.replicas(),
+              placement.joining() != 0 ? placement.joining() : placement.leaving(),
+              notes.nextPage(),
+              notes.bytes(),
+              notes.noGrowth()));
+    }
+    return placed;
   }
 
   @Override
   public List<Integer> members() {
-    return feed.members();
+    return feed.everyMember();
   }
 
   @Override
@@ -398,11 +428,12 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public RevocationSources revocationSources() {
-    return localAdmin.revocationSources();
+    return localAdmin.revocationSources(mirroring.missesSecondSite());
   }
 
   @Override
-  public void onRevokedByPeers() {
+  public void onRevokedByPeers(long era) {
+    raft.onLeftOutOf(era);
     localAdmin.onRevokedByPeers();
   }
 
@@ -430,13 +461,19 @@ public final class NodeCore implements NodeLogic {
     return new NodeStatus.Standing(raft.isRejoining(), behind, reachability.unheard());
   }
 
+  private void publish(ToGateway message) {
+    gateways.publish(message);
+  }
+
   private boolean isRevoked(int node) {
     return node != context.node() && feed.ledger().isRevoked(node);
   }
 
   private List<String> waiting() {
     List<String> waiting = new ArrayList<>();
-    if (feed.identity() == 0) {
+    if (!mirroring.waiting().isEmpty()) {
+      waiting.addAll(mirroring.waiting());
+    } else if (feed.identity() == 0) {
       waiting.add("has an empty disk, and waits for the database from the other nodes");
     } else if (raft.leader() == 0 && raft.foreignNode() != 0) {
       waiting.add("belongs to another database than node " + raft.foreignNode());
@@ -497,6 +534,7 @@ public final class NodeCore implements NodeLogic {
     localAdmin.tick();
     readmission.tick();
     reachability.tick();
+    mirroring.tick();
     homes.tick();
     soundings.tick();
     outliers.tick();

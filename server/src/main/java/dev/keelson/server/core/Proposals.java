@@ -7,6 +7,7 @@ import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.LogEvent;
 import dev.keelson.server.sequencer.LogRequest;
@@ -14,6 +15,7 @@ import dev.keelson.server.sequencer.SequencerAgent;
 import dev.keelson.server.sequencer.SequencerContext;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayDeque;
@@ -190,7 +192,10 @@ final class Proposals {
 
   /** The voters are among the nodes, since a new leader's ledger may not know of them yet. */
   private LogEvent.Leading group() {
-    Set<Integer> all = new LinkedHashSet<>(feed.members());
+    Ledger ledger = feed.ledger();
+    // In a take-over the ledger still names the site that is lost.
+    boolean takesOver = Eras.of(term) > ledger.era() && ledger.topology().isMirror(context.node());
+    Set<Integer> all = new LinkedHashSet<>(takesOver ? feed.mirrors() : feed.members());
     all.addAll(raft.voters());
     List<Integer> nodes = new ArrayList<>(all);
     nodes.removeIf(node -> node != context.node() && feed.ledger().isRevoked(node));

@@ -96,6 +96,8 @@ final class RevocationDoubt {
             releases.clusterVersion(),
             releases.newestVersion(),
             releases.oldestClient(),
-            List.of()));
+            List.of()),
+        isAdmin ? all.mirrors() : List.of(),
+        List.of());
   }
 }

@@ -75,6 +75,19 @@ public final class Feed extends LedgerView implements StateMachine {
         .flatMap(decision -> decision.loggedParts().stream());
   }
 
+  /** A copy of the ledger as it would be after these entries. */
+  public Ledger ledgerAfter(Stream<byte[]> entries) {
+    Ledger later = ledger().copy();
+    entries
+        .map(Batch.CODEC::decode)
+        .forEach(
+            batch -> {
+              later.advanceTo(batch.timeMillis());
+              batch.commands().forEach(later::apply);
+            });
+    return later;
+  }
+
   /**
    * The last changes, for a new leader to validate against (I2). They reach back as far as the
    * decisions are kept without a gap. It refuses a commit whose gateway was further behind.

@@ -3,6 +3,7 @@ package dev.keelson.server.wire;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
@@ -396,6 +397,36 @@ public sealed interface PeerMessage {
     }
   }
 
+  /** For the second site. */
+  sealed interface OfMirrors extends PeerMessage {
+    long identity();
+  }
+
+  /**
+   * A mirror node's word to the others of its site, and to the leader.
+   *
+   * @param fetches whether it can get values from the main site, as far as it knows
+   */
+  @Tag(210)
+  @Since(FormatVersion.V0_7)
+  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches)
+      implements OfMirrors {}
+
+  /**
+   * The leader's word on the <em>cut</em>: the last entry that most mirrors of every shard hold.
+   *
+   * @param isReady whether they have just said so. If not, the cut is the last that is known
+   */
+  @Tag(211)
+  @Since(FormatVersion.V0_7)
+  record Cut(long identity, long index, long commit, long logMillis, boolean isReady)
+      implements OfMirrors {}
+
+  /** The leader's own copy of a {@link Cut}. */
+  @Tag(212)
+  @Since(FormatVersion.V0_7)
+  record CutForSequencer(Cut cut) implements ToSequencer {}
+
   /** A checksum of a voter's ledger, after the first batch with this time on the log's clock. */
   @Tag(111)
   record Digest(long identity, long epoch, long millis, long checksum) implements PeerMessage {}
@@ -423,7 +454,7 @@ public sealed interface PeerMessage {
    * @param permille how many of its sessions the receiver should refer there, from those that have
    *     no home
    * @param roster the nodes that should serve workstations. If it is empty, any may
-   * @param closed those of them that are slow, and take no more for now
+   * @param closed those of them that are slow or crowded, and take no more for now
    * @param moves for each session that the receiver should send away at once, the node to go to
    */
   @Tag(16)
