@@ -15,7 +15,7 @@ Each gateway measures what a read waits there: for the thread, for admission, an
 - The node gets no referrals for 16 s, and for twice as long after each relapse. A leader takes the hot writers again as soon as it is quick.
 - No node takes more than it would if a fifth of the nodes were lost, and none that is late itself takes any.
 - A node with 1.5 times the mean number of sessions gets no referrals either.
-- Nobody is moved while the median is over 100 ms, with under eight sessions a node, or in the first 30 s of the leader's process.
+- Nobody is moved while the median is over 100 ms, for 3 s after most nodes have limited updates, with under eight sessions a node, or in the first 30 s of the leader's process.
 
 A workstation keeps its cache, which is checked as after any move. Clients of 0.6.0 follow too, since they are sent the `Leave` that they know.
 
@@ -44,6 +44,7 @@ The worst wait of the second row was 2.9 s. Real nodes on one machine never fell
 | A first closure of 4 s | The node was refilled, and the p99 was 239 again in the 10th second |
 | Moving idle workstations too, and in any overload | Two scripts of `StarvedNodesTest` failed. Nodes that are seconds behind have no time for handshakes |
 | Closing nodes to evacuations too, with no limit on referrals | On six separate servers, of which hosts robbed three, the one quiet node got 1,817 sessions of 3,000, and `crowd` carried 28,000 of 40,000. By reading, referrals and evacuations had only that node left. Both are changed, and **that run was not repeated** |
+| Moving workstations in an overload of updates | `SixServersTest` failed once other changes had shifted its schedule: 2 s after the overload the p99 was 2,273 ms, against 43 with no moves. The fullest node lost three quarters of its workstations, whose backlogs were no longer refused |
 | Judging from the start | After a restart of three real nodes on overloaded cores, 644 of 1,000 workstations were moved among cold nodes |
 | [A leader that hands over when 5 ms late](a-leader-that-is-a-little-late.diff), not 20 | Worse than staying: reads' p99 went from 41 to 85 to 100. The old leader is avoided and the new one spared, which leaves four gateways of six. Staying was within twice the healthy p99 for reads and updates. The plan's was 117 to 183, against 76 to 83 |
 

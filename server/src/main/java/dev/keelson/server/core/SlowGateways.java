@@ -36,7 +36,11 @@ final class SlowGateways {
     long[] delays =
         all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0).sorted().toArray();
     long usual = delays.length == 0 ? OVERLOAD_MICROS : delays[(delays.length - 1) / 2];
-    boolean isLate = usual < OVERLOAD_MICROS && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
+    // Moves add no capacity, and a new session would escape the refusals that end its backlog.
+    boolean isOverloaded =
+        usual >= OVERLOAD_MICROS
+            || 2 * all.stream().filter(LoadReport::limitsUpdates).count() > all.size();
+    boolean isLate = !isOverloaded && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
     if (verdict.lateReports < EVIDENCE_REPORTS) {

@@ -246,6 +246,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         sessions.all().size(),
         affinity.loads(),
         delays,
+        commits.wereLatelyLimited(),
         gauges(),
         commits.takeConflicts(),
         commits.areHeldBack(),

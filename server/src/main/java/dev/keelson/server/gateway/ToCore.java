@@ -67,6 +67,7 @@ public sealed interface ToCore {
       int sessions,
       List<WriterLoad> writers,
       Delays delays,
+      boolean limitsUpdates,
       List<NodeStatus.Measure> gauges,
       long[] conflicts,
       boolean holdsWritesBack,

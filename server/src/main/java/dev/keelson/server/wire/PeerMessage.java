@@ -436,13 +436,14 @@ public sealed interface PeerMessage {
    *
    * @param lagMicros the mean wait for their threads since the last report
    * @param delayMicros the mean wait for a read index, with that and admission, or 0 if none came
+   * @param limitsUpdates whether more updates have lately come than they could carry
    */
   @Tag(15)
   record LoadReport(
       int sessions,
       List<WriterLoad> writers,
       @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros,
-      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros)
+      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros, @Since(value = FormatVersion.V0_7, droppable = true) boolean limitsUpdates)
       implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }

@@ -65,7 +65,7 @@ class RosterTest {
       Map<Integer, LoadReport> loads = new TreeMap<>();
       for (Topology.Node node : topology.nodes()) {
         int sessions = roster.members().contains(node.id()) ? sessionsAMember : 0;
-        loads.put(node.id(), new LoadReport(sessions, List.of(), lagMicros, 0));
+        loads.put(node.id(), new LoadReport(sessions, List.of(), lagMicros, 0, false));
       }
       roster.revise(topology, VOTERS, loads, slow::contains, now);
     }

@@ -82,6 +82,11 @@ final class CommitWindow {
     return size.commits();
   }
 
+  /** Whether it holds answers back, or did so lately that backlogs may be left. */
+  boolean hasLatelyHeld() {
+    return context.now() < heldMicros + GatewayLimits.OVERLOAD_MICROS;
+  }
+
   void onLag(long micros) {
     size.onLag(micros);
     writers.onLag(micros);

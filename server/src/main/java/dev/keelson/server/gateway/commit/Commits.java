@@ -54,6 +54,10 @@ public final class Commits {
     return path.window().limit();
   }
 
+  public boolean wereLatelyLimited() {
+    return path.window().hasLatelyHeld();
+  }
+
   public void onLag(long micros) {
     path.window().onLag(micros);
   }
