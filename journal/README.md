@@ -12,27 +12,39 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 ### Decided
 
 - [A client in a program that runs short of threads, files or heap](decisions/a-client-in-a-short-program.md)
+- [A large cluster serves from a few nodes](decisions/a-roster-of-gateways.md)
+- [A spreadsheet that comes back](decisions/a-spreadsheet-that-comes-back.md)
 - [A table names its records](decisions/a-table-names-its-records.md)
+- [A thin feed](decisions/a-thin-feed.md)
 - [An export refuses to lose an alternative's edits](decisions/an-export-refuses-to-lose-edits.md)
 - [An undo that no transaction can hold is made in parts](decisions/an-undo-in-parts.md)
 - [Keelson finds dead links itself](decisions/dead-links.md)
+- [Guesses share packets](decisions/guesses-share-packets.md)
 - [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
 - [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
 - [The library merges by stored field](decisions/merges-by-stored-field.md)
 - [One policy for read errors](decisions/one-policy-for-read-errors.md)
+- [One previous release is spoken](decisions/one-previous-release.md)
 - [A nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md)
 - [A typed write adds a reference only to what has existed](decisions/references-need-a-target.md)
+- [A revert is one transaction of undos that merge by field](decisions/revert-by-field.md)
+- [Decisions are asked for by the round, and answered by the feed](decisions/rounds-and-answers-from-the-feed.md)
 - [Spare ids live beside the cache file](decisions/spare-ids-beside-the-cache.md)
 - [Splitting `Tx`, `Session` and `Cache`](decisions/splitting-tx-session-and-cache.md)
+- [The leader moves workstations off a slow gateway](decisions/the-leader-moves-workstations.md)
+- [The load generator's collector has one generation](decisions/the-load-generators-collector.md)
 - [A write says what it was made from](decisions/what-a-write-was-made-from.md)
 - [What no node can know](decisions/what-no-node-can-know.md)
 - [Who cannot know, refuses](decisions/who-cannot-know-refuses.md)
 
 ### Fixed
 
+- [A held `Ref` outlived its id](bugs/a-held-ref-outlived-its-id.md)
 - [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)
+- [An update's rerun fetched its objects one by one](bugs/a-rerun-fetched-its-objects-one-by-one.md)
 - [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
 - [Leaked connections shut the operator out](bugs/leaked-connections-shut-the-operator-out.md)
+- [More ways past a display](bugs/more-ways-past-a-display.md)
 - [Moves misjudged the size of a copy](bugs/moves-misjudged-the-size-of-a-copy.md)
 - [A commit over very slow links, and four small faults](bugs/slow-links-and-misleading-refusals.md)
 - [Small faults of the set-up, the archives and the object page](bugs/small-faults-of-set-up-and-pages.md)
@@ -41,14 +53,19 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Checked and measured
 
+- [Hops between loaded nodes](measurements/hops-between-loaded-nodes.md)
 - [An independent test of the editing rules](measurements/independent-test-of-editing.md)
 - [An independent test of faults](measurements/independent-test-of-faults.md)
 - [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
+- [An independent test of the daily tools, and of the upgrade from 0.6.0](measurements/independent-test-of-the-daily-tools.md)
+- [A second independent test of editing](measurements/second-independent-test-of-editing.md)
+- [Slow gateways, large clusters and restarts, before any change](measurements/slow-gateways-and-large-clusters.md)
 - [Ten new torture seeds after the correctness fixes](measurements/ten-torture-seeds.md)
 - [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)
+- [Why each request is sent](measurements/why-each-request-is-sent.md)
 
 ## Decisions
 
