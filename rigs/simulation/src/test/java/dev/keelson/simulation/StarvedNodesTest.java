@@ -40,19 +40,26 @@ final class StarvedNodesTest {
 
   @Test
   void updatesOfSeparateObjectsDoNotTimeOut() {
-    checkThatSeparateUpdatesDoNotTimeOut();
+    checkThatSeparateUpdatesDoNotTimeOut(6 * MILLIS);
   }
 
-  /** On about one seed in seven, the clients' first pings and dials fill the nodes for too long. */
+  /**
+   * The clients' first pings and dials fill the nodes for too long: at 6 ms, on one seed in 100.
+   */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void updatesOfSeparateObjectsDoNotTimeOutOnAnySeed() {
-    Scene.onSeeds(100, () -> new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut());
+    Scene.onSeeds(
+        100,
+        () -> {
+          new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(6 * MILLIS);
+          new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut(9 * MILLIS);
+        });
   }
 
-  private void checkThatSeparateUpdatesDoNotTimeOut() {
+  private void checkThatSeparateUpdatesDoNotTimeOut(long eventMicros) {
     List<Owner> owners = connectOwners(200);
-    setEventCost(6 * MILLIS);
+    setEventCost(eventMicros);
     for (Owner owner : owners) {
       repeatForAWhile(owner.user, 10 * SECONDS, db -> increment(db, owner.id));
     }
@@ -140,10 +147,14 @@ final class StarvedNodesTest {
     }
   }
 
-  /** Most workstations are idle, and only reconnect. */
+  /** Most workstations are idle, and only reconnect. Calls time out on about one seed in three. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aLightLoadIsCarriedWhileThousandsReconnect() {
+    Scene.onSeeds(30, () -> new StarvedNodesTest().checkThatALightLoadIsCarriedAfterARestart());
+  }
+
+  private void checkThatALightLoadIsCarriedAfterARestart() {
     List<Owner> active = connectOwners(2000).subList(0, 100);
     setEventCost(1500);
     callOnceEach(active, 200 * MILLIS, (db, owner) -> increment(db, owner.id));

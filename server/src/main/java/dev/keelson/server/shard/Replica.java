@@ -23,6 +23,7 @@ import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.ShardsImage;
 import dev.keelson.server.wire.Staged;
+import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
  * follows the feed from there, and between decisions it copies the next range of objects as of the
  * very number that it has applied. Before it jumps, it applies what it can of the shard's replay
- * window, since no other replica may have those versions.
+ * window, since no other replica may have those versions. It asks for no missed write that the copy
+ * has yet to reach.
  *
  * <p>A replica stays whole on a full disk, since its shard stops growing. If it lacks writes that
  * do not fit even so, it has <em>failed</em>, and counts only for deletions. Once the floor has
@@ -146,11 +148,15 @@ final class Replica {
   private boolean borrowed;
   private boolean repairing;
 
+  /** The newest version that came from a peer. Only a checkpoint makes such a one durable. */
+  private long borrowedThrough;
+
   /** The memory for the repair of the first decision, while that makes progress. */
   private Credits.@Nullable Claim room;
 
   private boolean copyingRange;
   private long retryMicros = Long.MIN_VALUE;
+  private long answeredMicros = Long.MIN_VALUE;
 
   /** Rises when the queue is rebuilt, which voids the calls in flight. */
   private int restarts;
@@ -205,9 +211,24 @@ final class Replica {
 
   /** Whether it, or a move of its shard, waits until what it has applied is stored. */
   boolean needsCheckpoint() {
-    long changedAt = feed.ledger().topology().shards().get(shard).changedAt();
+    Topology topology = feed.ledger().topology();
+    long changedAt = topology.siteOf(context.node()).shards().get(shard).changedAt();
     return state == State.SAVING
+        || (checkpointed < borrowedThrough && topology.isMirror(context.node()) && isUpToDate())
         || (isReady() && checkpointed < changedAt && applied() >= changedAt);
+  }
+
+  /** Whether this node's disk alone gives the shard as of the last decision. */
+  boolean isSelfContained() {
+    return checkpointed >= borrowedThrough && isUpToDate();
+  }
+
+  private boolean isUpToDate() {
+    return state != State.COPYING
+        && queue.isEmpty()
+        && replayThrough == NONE
+        && applied() >= readableFrom
+        && isWholeAt(applied());
   }
 
   /** Whether it lacks writes that its disk has no room for. */
@@ -289,6 +310,11 @@ final class Replica {
     return !queue.isEmpty() && context.now() > queue.getFirst().arrivedMicros + PATIENCE_MICROS;
   }
 
+  /** Whether it does not count yet, and peers have given it something since a time. */
+  boolean isGainingSince(long micros) {
+    return !isReady() && answeredMicros > micros;
+  }
+
   boolean isCopyingRange() {
     return copyingRange;
   }
@@ -329,6 +355,29 @@ final class Replica {
     }
   }
 
+  /**
+   * For a replica that does not count, and whose repairs keep newer writes waiting in memory. It
+   * applies those, and copies the rest. The floor shows that a majority has what it passes over.
+   */
+  void copyInsteadOfRepairing() {
+    Ledger.ShardNotes notes = feed.ledger().shard(shard);
+    if (state == State.CATCHING_UP
+        && replayThrough == NONE
+        && !notes.hasReplayWindow()
+        && applied() < notes.floor()
+        && !mayBeTheOnlyCopy()) {
+      finishDecision();
+      copySince = applied();
+      beginCopy(applied());
+    }
+  }
+
+  /** The floor says nothing of a second site, whose nodes must keep the writes that they hold. */
+  private boolean mayBeTheOnlyCopy() {
+    return feed.ledger().topology().hasMirrors()
+        && (queue.isEmpty() || !lacksValues(queue.getFirst()));
+  }
+
   /** Voids the calls in flight, and gives up its history. */
   void drop() {
     finishDecision();
@@ -359,7 +408,11 @@ final class Replica {
         context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
         bytes += next.weight();
       } else if (!fitsDisk(next) && (state == State.COPYING || !lacksValues(next))) {
-        applyOnlyDeletions(next.decision);
+        applyDeletions(next.decision);
+        skippedFromId = onShard(next.decision.commit().written()).reduce(skippedFromId, Math::min);
+        bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
+      } else if (isOverdue(next) && isAheadOfCopy(next)) {
+        applyDeletions(next.decision);
         bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
       } else {
         repair(next);
@@ -483,17 +536,22 @@ final class Replica {
       copySince = applied;
     }
     if (copySince != WHOLE) {
-      state = State.COPYING;
-      history.onCopying(shard, copySince, Math.max(applied, floor));
-      copyFromId = Ids.firstOf(shard);
-      skippedFromId = NONE;
-      hasAllDeletions = false;
+      beginCopy(Math.max(applied, floor));
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
     clearQueue();
     replayThrough = NONE;
     feed.replay(shard, Math.max(applied, floor), this::onDecision);
+  }
+
+  private void beginCopy(long applied) {
+    state = State.COPYING;
+    history.onCopying(shard, copySince, applied);
+    copyFromId = Ids.firstOf(shard);
+    skippedFromId = NONE;
+    hasAllDeletions = false;
+    catchUpTo = Long.MAX_VALUE;
   }
 
   private void clearQueue() {
@@ -539,10 +597,9 @@ final class Replica {
   }
 
   /** A decision names what it deletes. Any values that it wrote are left to the copy. */
-  private void applyOnlyDeletions(Decision decision) {
+  private void applyDeletions(Decision decision) {
     onShard(decision.commit().deleted())
         .forEach(id -> history.add(id, decision.number(), true, new byte[0]));
-    skippedFromId = onShard(decision.commit().written()).reduce(skippedFromId, Math::min);
   }
 
   private LongStream onShard(long[] ids) {
@@ -578,11 +635,21 @@ final class Replica {
     return state == State.COPYING && context.host().diskIsFull() && isCurrent;
   }
 
+  /** Whether its writes are no longer expected from their gateway. */
+  private boolean isOverdue(Pending pending) {
+    long patience = pending.isBulk() ? BULK_PATIENCE_MICROS : PATIENCE_MICROS;
+    return context.now() >= pending.arrivedMicros + patience
+        && !credits.isLeased(pending.decision.commit().stageKey());
+  }
+
+  /** Whether the copy will bring all that it wrote, or later versions. */
+  private boolean isAheadOfCopy(Pending pending) {
+    return state == State.COPYING
+        && onShard(pending.decision.commit().written()).allMatch(id -> id >= copyFromId);
+  }
+
   private void repair(Pending first) {
-    long patience = first.isBulk() ? BULK_PATIENCE_MICROS : PATIENCE_MICROS;
-    if (repairing
-        || context.now() < Math.max(retryMicros, first.arrivedMicros + patience)
-        || credits.isLeased(first.decision.commit().stageKey())) {
+    if (repairing || context.now() < retryMicros || !isOverdue(first)) {
       return;
     } else if (!mayRepair(first)) {
       releaseRoom();
@@ -668,12 +735,14 @@ final class Replica {
           if (restarts == restartsThen) {
             retryMicros =
                 result.status() == Status.OK ? Long.MIN_VALUE : context.now() + PATIENCE_MICROS;
+            answeredMicros = result.status() == Status.OK ? context.now() : answeredMicros;
             then.accept(result);
           }
         });
   }
 
   private void addBorrowed(Version version) {
+    borrowedThrough = Math.max(borrowedThrough, version.number());
     borrowed = true;
     if (version.kind() == Version.Kind.WITHHELD) {
       readableFrom = Math.max(readableFrom, version.number());

@@ -40,8 +40,8 @@ import picocli.CommandLine.Option;
         change the exit code.
 
         The JSON adds each node's counters, each shard's placement, `releases`, `sites`, and
-        `settled`, which is what --wait waits for. Each node serves the same at /health.json
-        and /sites.json, and its own view at /status.json.""")
+        `settled`. --wait waits for that, and for any mirrors. Each node serves the same at
+        /health.json and /sites.json, and its own view at /status.json.""")
 public final class StatusCommand extends Subcommand {
   private static final int SHOWN_NAMES = 8;
 
@@ -63,7 +63,7 @@ public final class StatusCommand extends Subcommand {
   public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     warnOf(expiriesIn(cluster.credentials()));
-    Health health = progress().await(cluster, wait, Health::settled);
+    Health health = progress().await(cluster, wait, now -> now.settled() && now.mirrorsKeepUp());
     warnOf(Expiry.ofNodes(health, Instant.now()));
     if (health.nodes().stream()
         .anyMatch(node -> node.measures().getOrDefault("cannot_retire", 0L) > 0)) {
@@ -141,7 +141,7 @@ public final class StatusCommand extends Subcommand {
               member.address(),
               member.zone().isEmpty() ? "-" : member.zone(),
               member.up() ? member.release() : "-",
-              member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
+              roleOf(member, health),
               showsShards ? String.valueOf(member.replicas()) : "-",
               member.condition()
                   + (member.draining() ? ", draining" : "")
@@ -150,8 +150,27 @@ public final class StatusCommand extends Subcommand {
                       : "")));
     }
     TextTable.print(rows, out);
+    printSecondSite(health, out);
     printHistory(health, out);
     print(health.releases(), out);
+  }
+
+  private static String roleOf(Health.Member member, Health health) {
+    if (member.node() == health.leader()) {
+      return "leader";
+    }
+    return member.voter() ? "voter" : member.mirror() ? "mirror" : "learner";
+  }
+
+  private static void printSecondSite(Health health, PrintWriter out) {
+    health.node(health.leader()).stream()
+        .map(Health.Member::measures)
+        .filter(figures -> figures.getOrDefault("mirror_ready", 0L) == 1)
+        .forEach(
+            figures ->
+                out.printf(
+                    "%nThe second site has commit %d, and is %d ms behind.%n",
+                    figures.get("mirrored_commit"), figures.get("mirror_lag_millis")));
   }
 
   private static void printHistory(Health health, PrintWriter out) {

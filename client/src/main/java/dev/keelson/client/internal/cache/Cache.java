@@ -5,6 +5,8 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Version;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -94,6 +96,9 @@ public final class Cache {
 
   private volatile boolean isVoid;
 
+  /** The last commit that this history shares with that of the pages that it is restored from. */
+  private long sharedThrough = Long.MAX_VALUE;
+
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
 
@@ -162,6 +167,11 @@ public final class Cache {
   /** Whether the database has turned out to have another history (I10). */
   public boolean isVoid() {
     return isVoid;
+  }
+
+  /** Whether it replaced a cache whose history it shares up to a take-over. */
+  public boolean followsTakeOver() {
+    return sharedThrough != Long.MAX_VALUE;
   }
 
   public long identity() {
@@ -261,14 +271,45 @@ public final class Cache {
 
   /** Empties this cache, and returns another in its place. */
   public Cache replace() {
+    return replace(0);
+  }
+
+  /**
+   * Like {@link #replace()}, for a history that is this one's up to a commit. The new cache takes
+   * over the versions up to there, unverified (I6), and the rest of the cache file.
+   */
+  public Cache replace(long shared) {
     isVoid = true;
+    ArrayDeque<Page> kept = new ArrayDeque<>(shared == 0 ? List.of() : pages.byRecency());
+    Unloaded pending = unloaded.take();
     clear();
     Cache next = new Cache(budget, pullPolicy.isForced);
     next.watched.addAll(watched);
     if (picture.isKept()) {
       next.picture.keepFrom(0);
     }
+    if (shared != 0) {
+      next.sharedThrough = Math.min(shared, pending.isLoading() ? sharedThrough : shared);
+      next.unloaded.takeOver(pending);
+      while (kept.poll() instanceof Page page) {
+        next.restore(page.id, page.verified(), page.known(), 0, Heads.versionsOf(page));
+      }
+    }
     return next;
+  }
+
+  /**
+   * Adds a page of the cache file or of the last cache, without what a take-over has lost of it.
+   */
+  public void restore(long id, long verified, long known, long lost, List<Version> versions) {
+    long later = 0;
+    for (Version version : versions) {
+      later |= version.number() > sharedThrough ? Ids.bit(version.id()) : 0;
+    }
+    if (later == 0 || (known & ~later) != 0) {
+      updates.restore(
+          id, Math.min(verified, sharedThrough), known & ~later, lost | later, versions);
+    }
   }
 
   /** Watches these slots of a page, in place of any others. */

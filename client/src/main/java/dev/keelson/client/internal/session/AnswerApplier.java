@@ -6,6 +6,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,12 @@ final class AnswerApplier {
   private final UsageMeter usage;
   private final Counters counters;
   private final List<Session.Participant> participants;
+  final LossNotices losses;
   private volatile Cache cache;
   private volatile long movedAtNanos;
+
+  /** As of the last session's start. */
+  List<TakeOver> takeOvers = List.of();
 
   AnswerApplier(
       Platform platform,
@@ -59,6 +64,7 @@ final class AnswerApplier {
     this.counters = counters;
     this.participants = participants;
     this.cache = cache;
+    losses = new LossNotices(platform);
   }
 
   Cache cache() {
@@ -145,8 +151,16 @@ final class AnswerApplier {
     if (!failover.accept(from, welcome, changes.through(), cache.identity() == 0)) {
       return;
     }
-    if (cache.identity() != 0 && !(welcome.trusted() && welcome.identity() == cache.identity())) {
-      cache = cache.replace();
+    // Pages, locks and registrations can be lost without any commit.
+    boolean missedTakeOver = counters.sessions() > 0 && !takeOvers.equals(welcome.takeOvers());
+    takeOvers = welcome.takeOvers();
+    boolean isOwn = welcome.identity() == cache.identity();
+    boolean hasLostCommits =
+        isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
+    if (cache.identity() != 0
+        && (missedTakeOver || hasLostCommits || !(isOwn && welcome.trusted()))) {
+      cache =
+          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }
     if (cache.identity() == 0) {
       cache.moveTo(welcome.identity(), changes.epoch(), changes.through());

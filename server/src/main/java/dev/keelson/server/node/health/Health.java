@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  *     nodes, copies or zones ever to be.
  * @param database its identity in hexadecimal, or empty if no node that answered has joined one
  * @param leader the sequencer's leader, or 0 if none answered
+ * @param nodes those of the main site, and then any mirrors. Only the former count for {@code
+ *     settled}
  * @param problems in plain words, what keeps it from being healthy
  * @param activity in plain words, the changes under way that need nobody's help
  */
@@ -69,6 +71,7 @@ public record Health(
    * @param waiting what it is waiting for
    * @param slow why the cluster works around it, in one word, or empty
    * @param latencies its histograms, by name
+   * @param mirror whether it is at the second site
    */
   public record Member(
       int node,
@@ -83,7 +86,8 @@ public record Health(
       List<String> waiting,
       String slow,
       Map<String, Long> measures,
-      Map<String, List<Long>> latencies) {
+      Map<String, List<Long>> latencies,
+      boolean mirror) {
     /** Down, waiting, stopping, slow with the reason, or up. */
     @JsonProperty
     public String condition() {
@@ -164,6 +168,16 @@ public record Health(
 
   public static Health of(List<PollAnswer> answers) {
     return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
+  }
+
+  /**
+   * Whether every mirror is up and follows, and their site could take over. True if there is none.
+   */
+  public boolean mirrorsKeepUp() {
+    List<Member> mirrors = nodes.stream().filter(Member::mirror).toList();
+    return mirrors.isEmpty()
+        || (mirrors.stream().allMatch(one -> one.up() && one.waiting().isEmpty())
+            && node(leader).filter(one -> SecondSite.isCurrent(one.measures())).isPresent());
   }
 
   /** Whether the node has kept its figures from this caller. A whole status always has gauges. */
@@ -272,6 +286,15 @@ public record Health(
       problems.addFirst(
           "A node of the database that this one replaced runs, refuses to retire, and may take commits. Stop it for good. The voters' logs have its address.");
     }
+    List<String> activity = activity(nodes, view.shards());
+    if (!view.mirrors().isEmpty()) {
+      problems.addAll(SecondSite.problems(view));
+      problems.addAll(0, SecondSite.rivals(view, statuses(answers).toList()));
+      List<Member> mirrors = new ArrayList<>();
+      view.mirrors().forEach(member -> mirrors.add(examine(member, view, answers, problems)));
+      activity.addAll(activity(mirrors, view.mirrorShards()));
+      nodes.addAll(mirrors);
+    }
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state =
         !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
@@ -286,7 +309,7 @@ public record Health(
         nodes,
         view.shards(),
         problems,
-        activity(nodes, view.shards()),
+        activity,
         UpgradeProgress.of(
             view,
             statuses(answers)
@@ -386,7 +409,9 @@ public record Health(
           "Node %d is in maintenance. Its replicas are rebuilt elsewhere unless it is back in %d min."
               .formatted(id, maintenanceMinutes));
     }
-    int replicas = (int) view.shards().stream().filter(one -> one.replicas().contains(id)).count();
+    boolean isMirror = view.mirrors().contains(member);
+    List<NodeStatus.Shard> placed = isMirror ? view.mirrorShards() : view.shards();
+    int replicas = (int) placed.stream().filter(one -> one.replicas().contains(id)).count();
     return new Member(
         id,
         member.address(),
@@ -400,7 +425,8 @@ public record Health(
         waiting,
         slow.map(NodeStatus.Slow::reason).orElse(""),
         measures,
-        latencies);
+        latencies,
+        isMirror);
   }
 
   private static String elsewhere(int node, NodeStatus view, List<PollAnswer> answers) {
@@ -415,7 +441,7 @@ public record Health(
     return "";
   }
 
-  private static long measure(NodeStatus status, String name) {
+  static long measure(NodeStatus status, String name) {
     return status.gauges().stream()
         .filter(gauge -> gauge.name().equals(name))
         .mapToLong(NodeStatus.Measure::value)
