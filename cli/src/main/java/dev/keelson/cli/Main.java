@@ -102,7 +102,8 @@ import picocli.CommandLine.ScopeType;
     footer =
         """
 
-        In a checkout also: demo, bench, torture, simulate, build, test, format, pin, package.
+        In a checkout also: demo, bench, torture, simulate, build, test, test-fast, format,
+        pin, package.
 
         A failure prints one line on standard error and exits with 1. A misused command exits
         with 2. As a file, - means standard input to `import` and standard output to `export`,

@@ -35,10 +35,10 @@ class LauncherTest {
         """
         #!/bin/sh
         echo built >>../builds
-        for module in bench torture peers; do
-          mkdir -p rigs/$module/target
-          touch rigs/$module/target/keelson-$module.jar
-          echo "$PWD/pom.xml" >rigs/$module/target/classpath
+        for module in cli rigs/bench rigs/torture rigs/peers; do
+          mkdir -p $module/target
+          touch $module/target/keelson-${module#*/}.jar
+          echo "$PWD/pom.xml" >$module/target/classpath
         done
         """);
     jdk("old", "17.0.1");
@@ -52,6 +52,7 @@ class LauncherTest {
         .endsWith("dev.keelson.cli.Main", "status", "two words", "*");
     assertThat(finish(launch("node")))
         .contains("@" + checkout.toRealPath() + "/target/lib/node.options");
+    assertThat(checkout.resolve("target/lib")).isDirectoryNotContaining("glob:**bench*");
     assertThat(finish(launch("demo"))).endsWith("dev.keelson.bench.BenchMain", "demo");
     assertThat(finish(launch("bench", "--store=ignite")))
         .contains(checkout.toRealPath() + "/target/lib-peers/*");

@@ -12,7 +12,7 @@ import dev.keelson.client.LockedException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.Watch;
-import dev.keelson.client.internal.editing.Culprits;
+import dev.keelson.client.internal.editing.ConflictAuthors;
 import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Dropper;
@@ -79,7 +79,7 @@ public final class Keelson implements AutoCloseable {
     try {
       return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
     } catch (ConflictException e) {
-      throw Culprits.name(database.history(), e);
+      throw ConflictAuthors.name(database.history(), e);
     }
   }
 
@@ -91,7 +91,7 @@ public final class Keelson implements AutoCloseable {
     try {
       return database.write(raw -> ObjectTransaction.run(raw, body));
     } catch (ConflictException e) {
-      throw Culprits.name(database.history(), e);
+      throw ConflictAuthors.name(database.history(), e);
     }
   }
 

@@ -13,7 +13,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.StoredSteps.Change;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.Evidences;
-import dev.keelson.client.internal.editing.log.Receipts;
+import dev.keelson.client.internal.editing.log.IdempotencyKeys;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.SaveSize;
@@ -33,7 +33,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a session in a file. {@link Receipts} and {@link Seals} see to it that no edit is saved
+ * Keeps a session in a file. {@link IdempotencyKeys} and {@link Seals} see to it that no edit is saved
  * twice.
  */
 final class FileKeeper implements Keeper {
@@ -269,7 +269,7 @@ final class FileKeeper implements Keeper {
     } else if (file.isUncertain()) {
       steps.rewrite();
     }
-    Receipts.sign(tx, noted);
+    IdempotencyKeys.sign(tx, noted);
     Seals.record(tx, state.log, noted);
   }
 
@@ -280,7 +280,7 @@ final class FileKeeper implements Keeper {
     // Once another thread has decided it, the page may be that of a later save.
     return asked == null || !save.isUndecided() || binding.isForeign(true)
         ? new Outcome.Unknown()
-        : Receipts.decide(shared, state.log.cache, asked);
+        : IdempotencyKeys.decide(shared, state.log.cache, asked);
   }
 
   @Override

@@ -115,7 +115,7 @@ final class SessionState {
 
   /** Tells of one clash, and of what to do. */
   ConflictException conflict(Clash clash, String advice) {
-    Clash named = Culprits.name(this, List.of(clash)).getFirst();
+    Clash named = ConflictAuthors.name(this, List.of(clash)).getFirst();
     return new ConflictException(
             named.id(),
             named.versionRead(),

@@ -23,7 +23,7 @@ public final class SaveAttempt {
 
   public record InDoubt(String transactionId) implements State {}
 
-  /** An earlier run may have sent it. Its {@linkplain Receipts receipt} will tell. */
+  /** An earlier run may have sent it. Its {@linkplain IdempotencyKeys receipt} will tell. */
   record Interrupted() implements State {}
 
   public record Lost() implements State {}
@@ -90,7 +90,7 @@ public final class SaveAttempt {
     SaveAttempt save =
         new SaveAttempt(
             saving.after(),
-            ObjectSet.of(Receipts.receipt(saving)),
+            ObjectSet.of(IdempotencyKeys.receipt(saving)),
             log.witness(),
             log.objects.replacedAsRead(),
             log.structures.keys());

@@ -19,12 +19,12 @@ import dev.keelson.protocol.Write;
  * <p>Each save has a page with two such ids. It uses up the first, the receipt, and commits only
  * while the second is unused. After a crash, using up the second settles its outcome for good.
  */
-public final class Receipts {
+public final class IdempotencyKeys {
   // What signing adds to a save.
   static final int READS = 2;
   static final int WRITES = 1;
 
-  private Receipts() {}
+  private IdempotencyKeys() {}
 
   private static void useUp(Tx tx, long id) {
     if (tx.version(id) == 0) {

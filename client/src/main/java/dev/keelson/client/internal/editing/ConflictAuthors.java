@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Looks up in the history what a clash or a conflict is about, and who made the change. A failure
  * leaves the names out, since the caller must hear of the clash all the same.
  */
-public final class Culprits implements AutoCloseable {
+public final class ConflictAuthors implements AutoCloseable {
   /** How many keys are searched for together. Each snapshot narrows all their searches. */
   private static final int KEYS = 4096;
 
@@ -53,14 +53,14 @@ public final class Culprits implements AutoCloseable {
 
   private boolean isCutOff;
 
-  private Culprits(History history) {
+  private ConflictAuthors(History history) {
     this.history = history;
     past = new Past(history);
   }
 
   /** The same clashes with their types and authors. */
   static List<Clash> name(SessionState state, List<Clash> clashes) {
-    try (Culprits culprits = new Culprits(state.history)) {
+    try (ConflictAuthors culprits = new ConflictAuthors(state.history)) {
       long[] objects =
           clashes.stream()
               .filter(clash -> clash.entry().isEmpty())
@@ -86,7 +86,7 @@ public final class Culprits implements AutoCloseable {
     if (conflict.author().isPresent() || conflict.currentVersion() <= 0) {
       return conflict;
     }
-    try (Culprits culprits = new Culprits(history)) {
+    try (ConflictAuthors culprits = new ConflictAuthors(history)) {
       long id = conflict.id();
       long commit = conflict.currentVersion();
       String type = culprits.typeAround(id, commit);
