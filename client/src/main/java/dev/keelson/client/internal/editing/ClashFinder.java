@@ -58,7 +58,9 @@ final class ClashFinder {
     this.now = now;
   }
 
-  /** The clashes lack their authors, and those of objects their types: see {@link ConflictAuthors}. */
+  /**
+   * The clashes lack their authors, and those of objects their types: see {@link ConflictAuthors}.
+   */
   static List<Clash> find(EditLog log, Attempt now) {
     ClashFinder finder = new ClashFinder(log, now);
     List<RecordedEdit> edits = log.edits(); // A display asks while another thread may add one.

@@ -33,8 +33,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a session in a file. {@link IdempotencyKeys} and {@link Seals} see to it that no edit is saved
- * twice.
+ * Keeps a session in a file. {@link IdempotencyKeys} and {@link Seals} see to it that no edit is
+ * saved twice.
  */
 final class FileKeeper implements Keeper {
   private static final System.Logger LOG = System.getLogger(FileKeeper.class.getName());

@@ -115,9 +115,15 @@ public final class SaveSize {
     bytes = totalBytes;
   }
 
-  /** Whether the save can also use up so many seals, and sign its {@link IdempotencyKeys receipt}. */
+  /**
+   * Whether the save can also use up so many seals, and sign its {@link IdempotencyKeys receipt}.
+   */
   public boolean hasRoomForSeals(int seals) {
-    return fits(readCount + seals + IdempotencyKeys.READS, writes + seals + IdempotencyKeys.WRITES, keys, bytes);
+    return fits(
+        readCount + seals + IdempotencyKeys.READS,
+        writes + seals + IdempotencyKeys.WRITES,
+        keys,
+        bytes);
   }
 
   /** Whether the save can also delete so many objects. */
