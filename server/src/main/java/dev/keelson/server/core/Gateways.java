@@ -188,7 +188,11 @@ final class Gateways implements LedgerView.Listener {
       context.send(
           raft.leader(),
           new PeerMessage.LoadReport(
-              sessions(), writers, delays.thread().meanMicros(), delays.meanMicros(), links.stream().anyMatch(link -> link.report.limitsUpdates())));
+              sessions(),
+              writers,
+              delays.thread().meanMicros(),
+              delays.meanMicros(),
+              links.stream().anyMatch(link -> link.report.limitsUpdates())));
     }
     delays = Delays.NONE;
   }

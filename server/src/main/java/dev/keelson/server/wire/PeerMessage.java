@@ -443,7 +443,8 @@ public sealed interface PeerMessage {
       int sessions,
       List<WriterLoad> writers,
       @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros,
-      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros, @Since(value = FormatVersion.V0_7, droppable = true) boolean limitsUpdates)
+      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros,
+      @Since(value = FormatVersion.V0_7, droppable = true) boolean limitsUpdates)
       implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }
