@@ -37,6 +37,27 @@ The rows differ in several things each, and one seed is noisy. So only the race 
 With 3,000 updates a second of which three in five read the plan, p99 went from 88 to 82 and the plan from 30.2 to 27.3. At a round trip of 0.6 ms both stayed level.
 Where threads are full, as in `OverloadTest`, the second row's rules carried 15,462 and 9,218 updates a second, against 13,059 and 7,993.
 
+## On real processes
+
+**The comparison is void.** `8baa88ac` and `eadbe8b3` ran alternately on a 32-core virtual machine, whose host took much of its CPU in five runs of six. Four workloads ran side by side for 12 s, with objects of 64 bytes and no optimizing compiler:
+`swarm` by [the recipe for eight cores](../../docs/benchmarks.md#showing-contention), the same with `--serial`, `peak-b` with 80 workstations, and `spiral` with 60. Every run that ended passed its checks.
+Each cell is the updates' p99 in ms, and the plan's changes a second.
+
+| | seconds that the cores waited for the host | `swarm` | serial | `peak-b` | `spiral` |
+|---|---|---|---|---|---|
+| Before | 811 | Did not end | Did not end | Did not end | 1,028; 40 |
+| After | 640 | 18,743; 17 | 20,185; 14 | 259; 28 | 299; 46 |
+| Before | 592 | 16,646; 23 | 19,661; 19 | 203; 46 | 216; 53 |
+| After | 504 | 11,141; 29 | 14,746; 24 | 381; 32 | 461; 50 |
+| Before | 215 | 7,176; 54 | 11,076; 37 | 62; 51 | 126; 52 |
+| After | 21 | 168; 52 | 733; 49 | 10; 52 | 61; 52 |
+
+In the one quiet run `swarm` had no backlog. The serial run kept up, and a change of the plan took 20 ms. The recipe had earlier given a p99 of about 2 s.
+**On a starved host, `peak-b` and `spiral` look worse after than before.** That is not explained. `SixServers` with long and uneven delays does not show it: the plan got 45 to 48 changes a second, and 42 to 48 with about the old rules.
+`tool`, `storm` and `silent` were not run.
+
+On seed 2, which was not run before the change, `SixServers` had not cleared its backlog 1.5 s after an overload. On seed 1 it had.
+
 ## What failed, and wrong guesses
 
 - **Readers that wait for a writer which holds,** and not only for its commit: one more condition in `Reservation.goesBeside`. The plan gained about 1 ms, and its readers lost 2 to 4. Not kept.
