@@ -51,3 +51,8 @@ I had expected the codecs and the 59 KB of allocation to matter. No profile show
 2. One record of commits for each entry of the log, which is about 0.7 µs a commit on every node.
 3. One change log for a node's gateways. Each still adds every id to its own.
 4. A replica's result for the gateway as one word too. It still lists each part.
+
+## A flood of large writes
+
+`FullLinksAndDisksTest.theDisksAreFull` with 200 KB failed on one merge of several changes, and passed on a later one without a fix. It is a known issue on about one seed in twelve, and any change of timing deals the seed anew.
+Whether these changes raise that rate is **not known**: a count over 100 seeds, before and after, did not end in time. Answers from the feed are a suspect, since a node with a slow disk now resolves commits whose feed is late.
