@@ -84,6 +84,7 @@ class LargeAlternativeTest {
 
   @Test
   void thePartsThatACrashLeftAreIgnored() {
+    recover(); // A node that is still writing the five edits may refuse the discard's commit.
     answered = 0;
     assertThatThrownBy(
             () ->
