@@ -11,24 +11,31 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Decided
 
+- [A cheaper checkpoint, and a cold page in one wait](decisions/a-cheaper-checkpoint.md)
 - [A client in a program that runs short of threads, files or heap](decisions/a-client-in-a-short-program.md)
+- [A client keeps its place at a busy node](decisions/a-client-keeps-its-place.md)
 - [A large cluster serves from a few nodes](decisions/a-roster-of-gateways.md)
+- [A second site](decisions/a-second-site.md)
 - [A spreadsheet that comes back](decisions/a-spreadsheet-that-comes-back.md)
 - [A table names its records](decisions/a-table-names-its-records.md)
 - [A thin feed](decisions/a-thin-feed.md)
 - [An export refuses to lose an alternative's edits](decisions/an-export-refuses-to-lose-edits.md)
 - [An undo that no transaction can hold is made in parts](decisions/an-undo-in-parts.md)
+- [Catching up without fetching twice](decisions/catching-up-without-fetching-twice.md)
 - [Keelson finds dead links itself](decisions/dead-links.md)
-- [Guesses share packets](decisions/guesses-share-packets.md)
+- [Guesses and `Forget`s share requests and packets](decisions/guesses-share-packets.md)
 - [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
 - [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
 - [The library merges by stored field](decisions/merges-by-stored-field.md)
 - [One policy for read errors](decisions/one-policy-for-read-errors.md)
 - [One previous release is spoken](decisions/one-previous-release.md)
+- [Python's copies follow `cache_bytes`, and are evicted at random](decisions/pythons-copies.md)
+- [Quick updates race, and a familiar change reserves first](decisions/quick-updates-race.md)
 - [A nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md)
 - [A typed write adds a reference only to what has existed](decisions/references-need-a-target.md)
 - [A revert is one transaction of undos that merge by field](decisions/revert-by-field.md)
 - [Decisions are asked for by the round, and answered by the feed](decisions/rounds-and-answers-from-the-feed.md)
+- [Rounds of the read index, and the other waits within a hop](decisions/rounds-of-the-read-index.md)
 - [Spare ids live beside the cache file](decisions/spare-ids-beside-the-cache.md)
 - [Splitting `Tx`, `Session` and `Cache`](decisions/splitting-tx-session-and-cache.md)
 - [The leader moves workstations off a slow gateway](decisions/the-leader-moves-workstations.md)
@@ -53,15 +60,21 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Checked and measured
 
+- [A restart at four fifths of capacity, in 0.6.0](measurements/a-restart-at-four-fifths.md)
+- [The limiters, and three of them switched off](measurements/each-limiter-switched-off.md)
 - [Hops between loaded nodes](measurements/hops-between-loaded-nodes.md)
 - [An independent test of the editing rules](measurements/independent-test-of-editing.md)
 - [An independent test of faults](measurements/independent-test-of-faults.md)
 - [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](measurements/independent-test-of-the-daily-tools.md)
+- [An independent test of the second site](measurements/independent-test-of-the-second-site.md)
+- [An independent test of the speed changes for 0.7.0](measurements/independent-test-of-the-speed-changes.md)
 - [A second independent test of editing](measurements/second-independent-test-of-editing.md)
 - [Slow gateways, large clusters and restarts, before any change](measurements/slow-gateways-and-large-clusters.md)
 - [Ten new torture seeds after the correctness fixes](measurements/ten-torture-seeds.md)
+- [Tests that changed with the first speed work](measurements/tests-that-changed.md)
+- [What the thin feed and the rounds gained](measurements/the-commit-path-on-twelve-nodes.md)
 - [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)

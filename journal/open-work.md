@@ -14,31 +14,35 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 
 ## Next
 
-Correctness comes first:
+No goal for speed is shown to be met. The first changes are in, but most were timed only together, locally or in the simulation, since hosts were starved in most runs. So measure first, on a quiet host:
 
-- **The two rows on lost work** in the known issues. For the `Ref` that a restore moves, try a clash that tells the user of the new id, as edits of plain bytes already get. For the history, weigh a span by the bytes that its commits replace, as it now is by those that they delete.
-- **A second independent test of editing.** [The first](measurements/independent-test-of-editing.md) found five silent losses, and nobody has tried to break their fixes. It did not try fail-overs, saves in doubt or expired history. Nor has anybody tried the fixes that followed [the test of recovery](measurements/independent-test-of-recovery-and-revocation.md).
-- **[One of ten new torture seeds failed](measurements/ten-torture-seeds.md),** with two calls that timed out. Its cause is not known.
-- The record of all promises under faults has not been repeated on 0.7.0, and its list still has 0.6.0's rules for redo, merge and put.
-- A lasting read error in an index or the log stops a node, and is not repaired from its peers. A failed write or folder listing halts it.
-- The known issues on offline reads, a full stack and busy carriers have not been touched.
-- **[An undo in parts](decisions/an-undo-in-parts.md) is built, and is not in the product.** An independent model tester found two wrong results in it. Its diff also turns two lesser known issues into stated limits.
-- Two known issues became stated limits with a refusal, and were not fixed: very many unmarked old sets, and writes past a slow disk's limit.
+1. **Whether anything got worse.** [On separate servers](measurements/hops-between-loaded-nodes.md) the new build carried less than 0.6.0 in three pairs of three, each time with more stolen CPU. Workstations that are [moved](decisions/the-leader-moves-workstations.md) away from their data are the suspect. With [races](decisions/quick-updates-race.md), the plan got fewer changes in starved runs of `peak-b`, and a light `crowd` had slower hot writes in one run.
+2. **Each change by itself,** and `tool`, `storm`, `silent` and `spiral`. Also the main site's p99 with and without [mirrors](decisions/a-second-site.md).
+
+Then the backlogs. On separate servers the network fills, with workstations' requests and bytes:
+
+1. [Why each request is sent](measurements/why-each-request-is-sent.md) has their bounds. Let a gateway add a page's overflow pages to its answer, and allocate pages ahead.
+2. The plan's acknowledgement still waits for its readers, and a starved workstation holds its writers up.
+3. One admission rule is not built. [Each limiter](measurements/each-limiter-switched-off.md) is listed.
+4. A returning node [counts sooner](decisions/catching-up-without-fetching-twice.md), but p99 still rises fivefold. The [roster of gateways](decisions/a-roster-of-gateways.md) has not run on real processes, and the 1.5 TB trial is not repeated.
+
+Then cost. [The commit path on twelve nodes](measurements/the-commit-path-on-twelve-nodes.md) has its next steps. Every node still stores a record of each commit. Until `upgrade finish` a staged commit takes one more hop, since the messages of 0.6.0 are not converted to rounds. Copyable history files, a cheaper log, restores, typed reads and the client's hand-off between threads are untouched.
+
+Correctness:
+
+- The record of all promises under faults has not been repeated on 0.7.0, and its list has neither the new rules of editing nor the take-over.
+- Torture runs on overloaded cores still have calls that time out, [as one of ten seeds did](measurements/ten-torture-seeds.md). None was traced, and none lost anything. Ten new seeds are due on an idle machine.
+- [The second test of editing](measurements/second-independent-test-of-editing.md) found seven more silent losses, which are fixed. It did not try rollbacks, imports, offline edits or clients of 0.6.0.
+- The second site met the speed changes only in its author's runs. Several of its fixes, and three rules of catching up, have no test.
+- [Some tests changed](measurements/tests-that-changed.md), and a lost `CommitResult` is no longer scripted. `FullLinksAndDisksTest.theDisksAreFull` failed on one commit and passes again without a fix, so its rate may have risen.
+- A lasting read error in an index or the log stops a node, and is not repaired from its peers.
+- The known issues on offline reads, a full stack and busy carriers are untouched.
+- **[An undo in parts](decisions/an-undo-in-parts.md) is built, and is not in the product.** An independent model tester found two wrong results in it.
 - The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
 
-Then speed. [Where the round trips go](measurements/where-the-round-trips-go.md) ranks the waits, and [the benchmark's page](../docs/benchmarks.md) has a recipe that shows a backlog on four cores.
+The client's layers: [the split](decisions/splitting-tx-session-and-cache.md) lists what still gets a whole `Tx` or `Cache`. Tables still lie beneath transactions, there are still three loaders, and the shipped code has grown.
 
-First find what [the correctness fixes cost](measurements/the-fixes-against-0.6.0.md): 1 to 8% of the servers' CPU, and in a third of the runs a whole core of the benchmark's workstations. That core spoils any figure for them.
-
-1. The hop between busy nodes, which grows from 1.2 bare round trips to 6.3.
-2. Reservations in `swarm`, which are 90% of its slowest updates.
-3. The plan's decision, and its writers' needless first run.
-4. Workstations that leave a slow gateway. One machine has not shown that fault yet, since its nodes had CPU to spare.
-5. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
-
-Every pair of nodes now keeps two connections open, and [pings the quiet ones](decisions/dead-links.md). That has not been tried on a large cluster.
-
-Then the client's layers. [The split](decisions/splitting-tx-session-and-cache.md) lists what still gets a whole `Tx` or `Cache`. The protocol of 0.5.0 is still spoken, and the shipped code has grown.
+The daily tools: [queries, spreadsheets](decisions/a-spreadsheet-that-comes-back.md) and [reverts](decisions/revert-by-field.md) are built. A view of stated age, opening a zone from afar, the object page's search and the names of a save's edits are not. Areas are not begun.
 
 ## Leads
 
