@@ -40,6 +40,7 @@ That alone kept the lock at 3.5 s, and lost it at 4 s on ten seeds of ten: the c
 ## Costs
 
 A holder whose connection is dead, while no other node answers, dials that node again after 8 s and not after one. It tries the others all the while.
+An independent model tester measured a pause of 8.5 s for such a holder on a cluster of one node, against 4.8 s in 0.6.0. Connecting past two frozen nodes took about 2 s longer.
 
 ## What is left
 

@@ -10,12 +10,12 @@ On six separate servers, one whose host took a third of its CPU left its worksta
 
 Each gateway measures what a read waits there: for the thread, for admission, and for its read index. Nodes report the mean to the leader twice a second, with the load that they already reported.
 
-- A node is slow if two reports in a row pass 1.5 times the median, plus 1 ms. The cause does not matter, so a node that only has too many workstations is treated alike.
+- A node is slow if three reports in a row pass 1.5 times the median, plus 1 ms. The cause does not matter, so a node that only has too many workstations is treated alike.
 - After each such report, the leader names a destination for a quarter of its sessions. Active workstations go, and the writers of hot objects go last.
 - The node gets no referrals for 16 s, and for twice as long after each relapse. A leader takes the hot writers again as soon as it is quick.
 - No node takes more than it would if a fifth of the nodes were lost, and none that is late itself takes any.
 - A node with 1.5 times the mean number of sessions gets no referrals either.
-- Nobody is moved while the median is over 100 ms, for 3 s after most nodes have limited updates, with under eight sessions a node, or in the first 30 s of the leader's process.
+- Nobody is moved while the median is over 100 ms, for 3 s after any node has limited updates, with under eight sessions a node, or in the first 30 s of the leader's process.
 
 A workstation keeps its cache, which is checked as after any move. Clients of 0.6.0 follow too, since they are sent the `Leave` that they know.
 
@@ -24,16 +24,17 @@ A leader that is late and does get that much is full of its own work. No symptom
 
 ## Figures
 
-Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 workstations, and the busiest follower stopped for a third of the time. Each cell is the reads' p99 in ms, in that second. Each row is one run, from before the limit on referrals and the leader's first 30 s.
+Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 workstations, and the busiest follower stopped for a third of the time. Each cell is the reads' p99 in ms, in that second. Each row is one run. Only the third has all of the rule: the others predate its guards against crowding and overload, and took two reports.
 
 | gateways' load | build | before | 2nd second | 4th | 6th | 7th |
 |---|---|---|---|---|---|---|
 | Three quarters of capacity, round trips of 3 ms | Before | 48 | 1,092 | 2,315 | 3,598 | 4,186 |
 | | After | 48 | 886 | 503 | 63 | 61 |
+| The same, with all of the rule | After | 53 | 1,040 | 1,437 | 61 | 72 |
 | Two thirds, another seed | After | 36 | 1,141 | 908 | 43 | 44 |
 | A quarter, round trips of 0.2 ms | With referrals in place of `Leave` | 3.1 | 12 | 4.8 | 3.5 | 3.4 |
 
-The worst wait of the second row was 2.9 s. Real nodes on one machine never fell behind, even before, so **no real run shows this gain.**
+The worst wait of the second and third rows was 2.9 s. Real nodes on one machine never fell behind, even before, so **no real run shows this gain.**
 
 ## What failed
 
@@ -44,7 +45,7 @@ The worst wait of the second row was 2.9 s. Real nodes on one machine never fell
 | A first closure of 4 s | The node was refilled, and the p99 was 239 again in the 10th second |
 | Moving idle workstations too, and in any overload | Two scripts of `StarvedNodesTest` failed. Nodes that are seconds behind have no time for handshakes |
 | Closing nodes to evacuations too, with no limit on referrals | On six separate servers, of which hosts robbed three, the one quiet node got 1,817 sessions of 3,000, and `crowd` carried 28,000 of 40,000. By reading, referrals and evacuations had only that node left. Both are changed, and **that run was not repeated** |
-| Moving workstations in an overload of updates | `SixServersTest` failed once other changes had shifted its schedule: 2 s after the overload the p99 was 2,273 ms, against 43 with no moves. The fullest node lost three quarters of its workstations, whose backlogs were no longer refused |
+| Moving workstations in an overload of updates | `SixServersTest` failed once other changes had shifted its schedule: 2 s after the overload the p99 was 2,273 ms, against 43 with no moves. The fullest node lost three quarters of its workstations, and backlogs were left that are otherwise refused. It still failed when moves stopped only once most nodes limited updates, since the first came before that. Stopping at any node, with three reports of evidence for two, passes |
 | Judging from the start | After a restart of three real nodes on overloaded cores, 644 of 1,000 workstations were moved among cold nodes |
 | [A leader that hands over when 5 ms late](a-leader-that-is-a-little-late.diff), not 20 | Worse than staying: reads' p99 went from 41 to 85 to 100. The old leader is avoided and the new one spared, which leaves four gateways of six. Staying was within twice the healthy p99 for reads and updates. The plan's was 117 to 183, against 76 to 83 |
 
@@ -52,6 +53,7 @@ The worst wait of the second row was 2.9 s. Real nodes on one machine never fell
 
 ## What is left
 
+- A node that is so short of CPU that it limits updates stops all moves, its own too. Under heavy writes only `Judge` then helps.
 - Only the node's own side is measured. A gateway whose path to its workstations alone is slow is not left.
 - A leader that loses a third of its CPU in bursts of under 20 ms stays. Where round trips are far shorter than the bursts, every transaction's p99 is then more than doubled.
 - The plan's writers are still referred to a slow leader during the first second, until it is found out.

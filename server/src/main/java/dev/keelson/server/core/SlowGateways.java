@@ -17,8 +17,8 @@ final class SlowGateways {
   /** Where most nodes take this long, none has time for more handshakes and checks of caches. */
   private static final long OVERLOAD_MICROS = 100_000;
 
-  /** One late report may be a pause of the collector. */
-  private static final int EVIDENCE_REPORTS = 2;
+  /** Fewer may be a pause of the collector, or an overload that no node limits yet. */
+  private static final int EVIDENCE_REPORTS = 3;
 
   private static final long FIRST_CLOSURE_MICROS = 16_000_000;
   private static final long LONGEST_CLOSURE_MICROS = 256_000_000;
@@ -38,8 +38,7 @@ final class SlowGateways {
     long usual = delays.length == 0 ? OVERLOAD_MICROS : delays[(delays.length - 1) / 2];
     // Moves add no capacity, and a new session would escape the refusals that end its backlog.
     boolean isOverloaded =
-        usual >= OVERLOAD_MICROS
-            || 2 * all.stream().filter(LoadReport::limitsUpdates).count() > all.size();
+        usual >= OVERLOAD_MICROS || all.stream().anyMatch(LoadReport::limitsUpdates);
     boolean isLate = !isOverloaded && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
