@@ -436,13 +436,15 @@ public sealed interface PeerMessage {
    *
    * @param lagMicros the mean wait for their threads since the last report
    * @param delayMicros the mean wait for a read index, with that and admission, or 0 if none came
+   * @param limitsUpdates whether more updates have lately come than they could carry
    */
   @Tag(15)
   record LoadReport(
       int sessions,
       List<WriterLoad> writers,
       @Since(value = FormatVersion.V0_7, droppable = true) long lagMicros,
-      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros)
+      @Since(value = FormatVersion.V0_7, droppable = true) long delayMicros,
+      @Since(value = FormatVersion.V0_7, droppable = true) boolean limitsUpdates)
       implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }
@@ -454,7 +456,7 @@ public sealed interface PeerMessage {
    * @param permille how many of its sessions the receiver should refer there, from those that have
    *     no home
    * @param roster the nodes that should serve workstations. If it is empty, any may
-   * @param closed those of them that are slow, and take no more for now
+   * @param closed those of them that are slow or crowded, and take no more for now
    * @param moves for each session that the receiver should send away at once, the node to go to
    */
   @Tag(16)
