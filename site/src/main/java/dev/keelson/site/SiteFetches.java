@@ -14,6 +14,9 @@ final class SiteFetches {
   /** A fetch of no more pages than this has a budget of its own, so it waits for no batch. */
   private static final int SMALL_PAGES = 16;
 
+  /** However small the memory is, the misses of a few threads share a round trip. */
+  private static final int LEAST_SMALL_BUDGET_PAGES = 16;
+
   private final SiteCache cache;
   private final Loads loads;
   private final Uplink uplink;
@@ -75,7 +78,7 @@ final class SiteFetches {
     this.uplink = uplink;
     this.answers = new BulkAnswers(timers, memoryBytes);
     long budgetPages = Math.max(1, memoryBytes / 4 / Limits.PAGE_FILL_BYTES);
-    this.small = new Line(budgetPages);
+    this.small = new Line(Math.max(budgetPages, LEAST_SMALL_BUDGET_PAGES));
     this.batches = new Line(budgetPages);
   }
 
