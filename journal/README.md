@@ -50,6 +50,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)
 - [An update's rerun fetched its objects one by one](bugs/a-rerun-fetched-its-objects-one-by-one.md)
 - [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
+- [A site node with little memory made threads take turns](bugs/a-tiny-site-node-made-threads-take-turns.md)
 - [Leaked connections shut the operator out](bugs/leaked-connections-shut-the-operator-out.md)
 - [More ways past a display](bugs/more-ways-past-a-display.md)
 - [Moves misjudged the size of a copy](bugs/moves-misjudged-the-size-of-a-copy.md)
@@ -75,6 +76,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [Ten new torture seeds after the correctness fixes](measurements/ten-torture-seeds.md)
 - [Tests that changed with the first speed work](measurements/tests-that-changed.md)
 - [What the thin feed and the rounds gained](measurements/the-commit-path-on-twelve-nodes.md)
+- [The first speed changes together](measurements/the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)

@@ -17,7 +17,8 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 No goal for speed is shown to be met. The first changes are in, but most were timed only together, locally or in the simulation, since hosts were starved in most runs. So measure first, on a quiet host:
 
 1. **Whether anything got worse.** [On separate servers](measurements/hops-between-loaded-nodes.md) the new build carried less than 0.6.0 in three pairs of three, each time with more stolen CPU. Workstations that are [moved](decisions/the-leader-moves-workstations.md) away from their data are the suspect. With [races](decisions/quick-updates-race.md), the plan got fewer changes in starved runs of `peak-b`, and a light `crowd` had slower hot writes in one run.
-2. **Each change by itself,** and `tool`, `storm`, `silent` and `spiral`. Also the main site's p99 with and without [mirrors](decisions/a-second-site.md).
+2. **One run that never reported.** It was the last of six that [timed the changes together](measurements/the-first-speed-changes-together.md), and a hang is not ruled out.
+3. **Each change by itself,** and `tool`, `storm`, `silent` and `spiral`. Also the main site's p99 with and without [mirrors](decisions/a-second-site.md).
 
 Then the backlogs. On separate servers the network fills, with workstations' requests and bytes:
 
