@@ -78,6 +78,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [What the thin feed and the rounds gained](measurements/the-commit-path-on-twelve-nodes.md)
 - [The first speed changes together](measurements/the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
+- [The speed changes on separate servers](measurements/the-speed-changes-on-separate-servers.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)
 - [Why each request is sent](measurements/why-each-request-is-sent.md)
