@@ -16,7 +16,7 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 
 No goal for speed is shown to be met. The first changes are in, but most were timed only together, locally or in the simulation, since hosts were starved in most runs. So measure first, on a quiet host:
 
-1. **Whether anything got worse.** [On separate servers](measurements/hops-between-loaded-nodes.md) the new build did worse than 0.6.0 in six pairs of six: it carried less at 40,000, and did 12 to 14% less for each core at 26,000. The hosts were starved, more so in its runs, and moves have been limited since. Workstations that are [moved](decisions/the-leader-moves-workstations.md) away from their data are the suspect. With [races](decisions/quick-updates-race.md), the plan got fewer changes in starved runs of `peak-b`, and a light `crowd` had slower hot writes in one run.
+1. **Whether anything got worse.** [On separate servers](measurements/the-speed-changes-on-separate-servers.md) the new build did worse than 0.6.0 in six pairs of six: it carried less at 40,000, and did 12 to 14% less for each core at 26,000. The hosts were starved, more so in its runs, and moves have been limited since. Workstations that are [moved](decisions/the-leader-moves-workstations.md) away from their data are the suspect, and the load on gateways was far less even. Take the moves out if a quiet run confirms that. With [races](decisions/quick-updates-race.md), the plan got fewer changes in starved runs of `peak-b`, and a light `crowd` had slower hot writes in one run.
 2. **One run that never reported.** It was the last of six that [timed the changes together](measurements/the-first-speed-changes-together.md), and a hang is not ruled out.
 3. **Each change by itself,** and `tool`, `storm`, `silent` and `spiral`. Also the main site's p99 with and without [mirrors](decisions/a-second-site.md).
 
