@@ -1,5 +1,10 @@
 package dev.keelson.simulation;
 
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.world.Tap;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.Set;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +92,59 @@ final class ChoiceOfGatewayTest {
     scene.world.run(10 * SECONDS);
 
     assertThat(scene.total("sessions_opened")).isEqualTo(opened);
+  }
+
+  @Test
+  void theGatewaysOfALargeClusterGetTheFeedFromTheLeaderAndRelayNone() {
+    startReading(40);
+    Set<Integer> relayed = new TreeSet<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Relay) {
+              relayed.add(to);
+            }
+            return true;
+          }
+        });
+
+    scene.world.run(SECONDS);
+
+    assertThat(relayed).isNotEmpty();
+    assertThat(gateways()).hasSize(7).noneMatch(node -> relayed.contains(node.id()));
+  }
+
+  @Test
+  void busyGatewaysAndTheirLeaderAreNotJudgedAgainstIdleNodes() {
+    startReading(30);
+    Machine leader = scene.leader();
+
+    Stream.concat(Stream.of(leader), gateways().stream())
+        .forEach(busy -> pauseOften(busy.program(), 10 * SECONDS));
+    scene.world.run(10 * SECONDS);
+
+    assertThat(scene.total("times_slow")).isZero();
+    assertThat(scene.leader()).isEqualTo(leader);
+  }
+
+  @Test
+  void aGatewayOfALargeClusterThatPausesAloneIsNamed() {
+    startReading(30);
+    Machine slow = busiestFollower();
+
+    pauseOften(slow.program(), 10 * SECONDS);
+
+    scene.await("its verdict", () -> slow.measure("times_slow") > 0);
+  }
+
+  /** As long steps or a collector would. */
+  private void pauseOften(Program program, long micros) {
+    if (micros > 0) {
+      program.freeze();
+      scene.world.after(40 * MILLIS, program::thaw);
+      scene.world.after(80 * MILLIS, () -> pauseOften(program, micros - 80 * MILLIS));
+    }
   }
 
   private void startReading(int nodes) {

@@ -303,7 +303,7 @@ class SlowMachinesTest {
   @EnumSource(names = {"DELAY", "CPU"})
   void aSlowRelayOfTheFeedIsPassedOver(Fault fault) {
     startWork(40);
-    Machine relay = machineIn(Role.LEARNER);
+    Machine relay = nextRelay();
     long start = scene.world.nowMicros();
     inflict(fault, relay);
     scene.world.run(3 * SECONDS);
@@ -371,6 +371,22 @@ class SlowMachinesTest {
 
   private List<NodeStatus.Slow> named() {
     return scene.cluster.running().stream().flatMap(m -> m.status().slow().stream()).toList();
+  }
+
+  private Machine nextRelay() {
+    List<Integer> relays = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Relay relay && !relay.onward().isEmpty()) {
+              relays.add(to);
+            }
+            return true;
+          }
+        });
+    scene.await("a relay", () -> !relays.isEmpty());
+    return scene.cluster.machine(relays.getFirst());
   }
 
   private Machine machineIn(Role role) {

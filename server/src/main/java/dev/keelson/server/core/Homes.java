@@ -1,9 +1,10 @@
 package dev.keelson.server.core;
 
+import java.util.Set;
 import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.HomeTable;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.LoadReport;
@@ -62,7 +63,7 @@ final class Homes {
     }
   }
 
-  private final AgentContext context;
+  private final CoreContext context;
   private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Heard> reports = new TreeMap<>();
@@ -75,7 +76,7 @@ final class Homes {
   /** Whether it has heard from everybody since it began to lead. */
   private boolean isInformed;
 
-  Homes(AgentContext context, Raft raft, LedgerView feed) {
+  Homes(CoreContext context, Raft raft, LedgerView feed) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
@@ -110,6 +111,7 @@ final class Homes {
     if (!leads()) {
       table = told.table();
       roster.adopt(told.roster(), context.now());
+      publishRoster();
     }
   }
 
@@ -124,8 +126,14 @@ final class Homes {
       dueMicros = context.now() + PERIOD_MICROS;
       reports.values().removeIf(heard -> heard.micros < context.now() - SILENT_MICROS);
       revise();
+      publishRoster();
       announce();
     }
+  }
+
+  private void publishRoster() {
+    boolean isBounded = Roster.isBounded(feed.ledger().topology());
+    context.setRoster(isBounded ? Set.copyOf(roster.members()) : Set.of());
   }
 
   private void revise() {
@@ -151,13 +159,21 @@ final class Homes {
             .filter(heard -> mean - heard.sessions > Math.max(FEW_SESSIONS, mean / 8))
             .min(Comparator.comparingInt(heard -> heard.sessions))
             .orElse(null);
+    List<Integer> others = new ArrayList<>(feed.members());
     for (Heard heard : reports.values()) {
       if (emptiest != null && heard.sessions > mean) {
         double leaving = REFILL * (mean - emptiest.sessions) * (heard.sessions - mean) / excess;
         tell(heard, emptiest.node, (int) Math.ceil(1000 * leaving / heard.sessions), List.of());
       } else if (members.contains(heard) || raft.voters().contains(heard.node)) {
         tell(heard, 0, 0, List.of());
+      } else {
+        continue;
       }
+      others.remove(Integer.valueOf(heard.node));
+    }
+    if (!context.roster().isEmpty()) {
+      var bare = new PeerMessage.Homes(HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of());
+      others.stream().filter(node -> !raft.voters().contains(node)).forEach(node -> context.send(node, bare));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import java.util.Set;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -37,13 +38,13 @@ final class Reachability {
 
   void tick() {
     if (feed.identity() != 0 && period.isDue(context.now())) {
-      heardMicros.keySet().retainAll(feed.everyMember());
+      heardMicros.keySet().retainAll(Set.copyOf(feed.everyMember()));
       feed.everyMember().stream().filter(node -> node != context.node()).forEach(this::greet);
     }
   }
 
   void onHere(int from, PeerMessage.Here here) {
-    if (here.identity() == feed.identity() && feed.everyMember().contains(from)) {
+    if (here.identity() == feed.identity() && (heardMicros.containsKey(from) || feed.everyMember().contains(from))) {
       heardMicros.put(from, context.now());
       if (here.hearsYou()) {
         gateways.accept(new ToGateway.Heard(from));

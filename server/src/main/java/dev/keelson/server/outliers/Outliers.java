@@ -31,6 +31,9 @@ public final class Outliers {
   /** The list is soft state: the leader repeats it, and an entry that is not repeated expires. */
   private static final long REPEAT_MICROS = 500_000;
 
+  /** The more nodes, the more often the list changes, and the more must be told. */
+  private static final long REST_MICROS_PER_NODE = 1_000;
+
   private static final long EXPIRY_MICROS = 1_600_000;
 
   /** Commits go on without a slow disk, but not the feed once its log is stuck. */
@@ -205,7 +208,8 @@ public final class Outliers {
   }
 
   private void lead(long now) {
-    if (!current.keySet().equals(announced) || now >= announcedMicros + REPEAT_MICROS) {
+    long restMicros = current.keySet().equals(announced) ? REPEAT_MICROS : Math.min(REPEAT_MICROS, REST_MICROS_PER_NODE * feed.members().size());
+    if (now >= announcedMicros + restMicros) {
       announced = current.keySet();
       announcedMicros = now;
       Avoid avoid = new Avoid(feed.identity(), List.copyOf(current.values()));

@@ -1,5 +1,6 @@
 package dev.keelson.server.outliers;
 
+import java.util.Set;
 import static dev.keelson.server.wire.PeerMessage.NO_ECHO;
 
 import dev.keelson.server.ledger.LedgerView;
@@ -60,6 +61,8 @@ final class Prober {
   private final Stopwatch feedLag = new Stopwatch();
   private Samples roundTrips = new Samples(1);
   private @Nullable Topology topology;
+  private Set<Integer> roster = Set.of();
+  private int leader;
   private final long startMicros;
   private long tickMicros;
   private long pulseDueMicros = Long.MIN_VALUE;
@@ -197,16 +200,21 @@ final class Prober {
   }
 
   /**
-   * In the ring of all nodes, its two neighbours and the two that are a third of the way round.
-   * Those choose it in turn, and seldom all share its rack.
+   * In the ring of the nodes that have as much to do, its two neighbours and the two that are a
+   * third of the way round. Those choose it in turn, and seldom all share its rack.
    */
   @SuppressWarnings("ReferenceEquality") // Comparing a large topology would cost more than this.
   private void choosePeers(Topology latest) {
-    if (latest == topology) {
+    if (latest == topology && roster.equals(context.roster()) && leader == raft.leader()) {
       return;
     }
     topology = latest;
-    List<Topology.Node> ring = latest.nodes();
+    roster = context.roster();
+    leader = raft.leader();
+    List<Topology.Node> ring =
+        latest.nodes().stream()
+            .filter(node -> onlyStores(node.id()) == onlyStores(context.node()))
+            .toList();
     Map<Integer, Peer> chosen = new TreeMap<>();
     if (latest.node(context.node()).orElse(null) instanceof Topology.Node self) {
       int far = Math.max(2, ring.size() / 3);
@@ -223,5 +231,10 @@ final class Prober {
       peers.clear();
       peers.putAll(chosen);
     }
+  }
+
+  /** Most nodes of a large cluster are nearly idle, and beside them any busy node stands out. */
+  private boolean onlyStores(int node) {
+    return !roster.isEmpty() && !roster.contains(node) && node != leader;
   }
 }

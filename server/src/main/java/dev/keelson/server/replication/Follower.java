@@ -15,6 +15,9 @@ final class Follower {
 
   private static final long IDLE_ACK_MICROS = RaftLimits.HEARTBEAT_MICROS / 2;
 
+  /** Relayed learners are many. The leader sends to one itself after two such periods of silence. */
+  private static final long RELAYED_ACK_MICROS = 70_000;
+
   private final int leader;
   private final RaftLog log;
 
@@ -28,6 +31,9 @@ final class Follower {
 
   /** When that was sent, on the monotonic clock. A rejection resets it. */
   private long acknowledgedMicros = Long.MIN_VALUE;
+
+  /** Whether the last message came through a relay, or this node is one. */
+  private boolean isRelayed;
 
   /** Whether an acknowledgement is due even if it has no news. */
   private boolean owesAck;
@@ -57,7 +63,8 @@ final class Follower {
   }
 
   /** Takes the entries, unless the log does not reach or match where they start. */
-  boolean accept(Append append, long commitIndex, long boot, long now) {
+  boolean accept(Append append, boolean relayed, long commitIndex, long boot, long now) {
+    isRelayed = relayed;
     checkSameHistory(append.previousIndex(), append.previousTerm(), commitIndex);
     if (append.admitBoot() == boot) {
       admitIndex = append.admitIndex();
@@ -82,7 +89,7 @@ final class Follower {
 
   void match(long index, long now) {
     matchedIndex = Math.max(matchedIndex, index);
-    owesAck |= now >= acknowledgedMicros + IDLE_ACK_MICROS;
+    owesAck |= now >= acknowledgedMicros + (isRelayed ? RELAYED_ACK_MICROS : IDLE_ACK_MICROS);
   }
 
   /**

@@ -360,13 +360,14 @@ final class Leader {
     progress.heartbeatMicros = now + RaftLimits.HEARTBEAT_MICROS;
   }
 
-  /** Only a learner that is keeping up may relay or be relayed to. */
+  /** Only a learner that is keeping up, and that no workstations wait for, relays or is relayed to. */
   private boolean isRelayed(int node, Progress progress, long now) {
     return (progress.isMirror || followers.size() >= FeedRelay.GROUPS + log.voters().size())
         && !progress.probing
         && !progress.rejoining
         && progress.heardMicros > now - RELAYED_SILENCE_MICROS
         && !context.avoids(node)
+        && !context.roster().contains(node)
         && !log.voters().contains(node);
   }
 

@@ -431,11 +431,11 @@ public final class Raft {
     switch (message) {
       case AskVote ask -> onAskVote(from, ask);
       case Vote vote -> onVote(from, vote);
-      case Append append -> onAppend(from, append);
+      case Append append -> onAppend(from, append, false);
       case Relay relay -> {
         FeedRelay.passOn(context, relay);
         hear(relay.append());
-        onAppend(relay.leader(), relay.append());
+        onAppend(relay.leader(), relay.append(), true);
       }
       case TakeOver invitation -> onTakeOver(from, invitation);
       case Install install -> onInstall(from, install);
@@ -595,7 +595,7 @@ public final class Raft {
     context.host().keep(note);
   }
 
-  private void onAppend(int from, Append append) {
+  private void onAppend(int from, Append append, boolean isRelayed) {
     if (isOutdated(append.identity(), append.voterChanges())) {
       // It is answered only if that makes it step down. Otherwise it would send its snapshot.
       if (append.voterChanges() < log.voterChanges() - 1) {
@@ -607,7 +607,7 @@ public final class Raft {
     if (follower == null) {
       return;
     }
-    if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
+    if (machine.identity() != 0 && follower.accept(append, isRelayed, commitIndex, boot, context.now())) {
       if (!isHeldBack) {
         commitIndex =
             Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));

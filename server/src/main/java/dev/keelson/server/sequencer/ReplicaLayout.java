@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import java.util.stream.Stream;
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
@@ -29,8 +30,14 @@ public final class ReplicaLayout {
 
   private final Topology topology;
 
-  /** The nodes that may be given something. */
-  private final List<Node> usable;
+  /** The nodes that may be given something, if they pass {@link #isAmong} too. */
+  private final List<Integer> candidates;
+
+  /** Tested only once a node is needed: in a large cluster, most shards need none. */
+  private final IntPredicate isAmong;
+
+  /** The fewest replicas that any candidate has. */
+  private final int leastLoad;
 
   private final IntPredicate isPreferred;
 
@@ -55,9 +62,11 @@ public final class ReplicaLayout {
     this.shared = new Long2IntOpenHashMap();
     this.zones = topology.nodes().stream().collect(Collectors.toMap(Node::id, Node::zone));
     this.cells = cellsOf(topology);
-    this.usable =
+    this.isAmong = _ -> true;
+    this.candidates =
         topology.nodes().stream()
             .filter(node -> !node.draining() && isUsable.test(node.id()))
+            .map(Node::id)
             .toList();
     for (Placement placement : topology.shards()) {
       placement.replicasAnd(placement.joining()).stream()
@@ -67,12 +76,15 @@ public final class ReplicaLayout {
         placement.replicas().forEach(other -> shared.addTo(pair(node, other), 1));
       }
     }
+    this.leastLoad = candidates.stream().mapToInt(this::loadOf).min().orElse(0);
   }
 
   private ReplicaLayout(ReplicaLayout all, IntPredicate isUsable, IntPredicate isPreferred) {
     this.isPreferred = isPreferred;
     topology = all.topology;
-    usable = all.usable.stream().filter(node -> isUsable.test(node.id())).toList();
+    candidates = all.candidates;
+    isAmong = isUsable.and(all.isAmong);
+    leastLoad = all.leastLoad;
     load = all.load;
     shared = all.shared;
     zones = all.zones;
@@ -130,7 +142,7 @@ public final class ReplicaLayout {
   public @Nullable Placement newShard() {
     int most = topology.shards().stream().mapToInt(one -> one.replicas().size()).max().orElse(0);
     int least = Math.clamp(most, topology.fewestCopies(), topology.copies());
-    List<Integer> replicas = choose(Math.clamp(usable.size(), least, topology.copies()));
+    List<Integer> replicas = choose(Math.clamp(usable().count(), least, topology.copies()));
     return replicas == null ? null : new Placement(1, replicas, 0, 0, 0);
   }
 
@@ -147,6 +159,26 @@ public final class ReplicaLayout {
     return chosen;
   }
 
+  /** If not, {@link #mend} finds no move, whichever nodes are usable. */
+  boolean isUnsafe(Placement placement, IntPredicate isLost) {
+    List<Integer> replicas = placement.replicas();
+    return replicas.size() < topology.copies()
+        || replicas.stream().anyMatch(node -> isMisplaced(node, replicas, isLost));
+  }
+
+  /** If not, {@link #balance} finds no move, whichever nodes are usable. */
+  boolean isOnACrowdedNode(Placement placement) {
+    return placement.replicas().stream().anyMatch(this::isCrowded);
+  }
+
+  private boolean isMisplaced(int node, List<Integer> replicas, IntPredicate isLost) {
+    return isLost.test(node) || zoneMates(node, replicas) > 1;
+  }
+
+  private boolean isCrowded(int node) {
+    return loadOf(node) - leastLoad >= 2;
+  }
+
   /** A move that makes the shard safer, or null. */
   @Nullable Move mend(Placement placement, IntPredicate isLost) {
     List<Integer> replicas = placement.replicas();
@@ -156,7 +188,7 @@ public final class ReplicaLayout {
     }
     return firstMove(
         replicas,
-        from -> isLost.test(from) || zoneMates(from, replicas) > 1,
+        from -> isMisplaced(from, replicas, isLost),
         (move, zoneGain) -> isLost.test(move.from) || zoneGain > 0);
   }
 
@@ -167,17 +199,15 @@ public final class ReplicaLayout {
 
   /** A move that evens out the nodes without crowding a zone, or null. */
   @Nullable Move balance(Placement placement) {
-    int least = usable.stream().mapToInt(node -> loadOf(node.id())).min().orElse(0);
     return firstMove(
         placement.replicas(),
-        from -> loadOf(from) - least >= 2,
+        this::isCrowded,
         (move, zoneGain) -> zoneGain == 0 && loadOf(move.from) - loadOf(move.to) >= 2);
   }
 
   /** The usable node, other than those excluded, that best joins a group; or 0. */
   int bestBeside(List<Integer> group, List<Integer> excluded) {
-    return usable.stream()
-        .map(Node::id)
+    return usable()
         .filter(node -> !excluded.contains(node))
         .min(
             Comparator.<Integer>comparingLong(node -> zoneMates(node, group))
@@ -186,6 +216,10 @@ public final class ReplicaLayout {
                 .thenComparingLong(node -> inOtherCells(node, group))
                 .thenComparingLong(node -> sharedReplicas(node, group)))
         .orElse(0);
+  }
+
+  private Stream<Integer> usable() {
+    return candidates.stream().filter(isAmong::test);
   }
 
   /** The nodes are dealt out zone by zone, so that each cell has some of every zone. */
@@ -217,7 +251,6 @@ public final class ReplicaLayout {
     return (long) node << Integer.SIZE | other;
   }
 
-  /** Every shard is asked about several times a second, so most are ruled out without a search. */
   private @Nullable Move firstMove(
       List<Integer> replicas, IntPredicate mayLeave, BiPredicate<Move, Long> isWorthIt) {
     for (int from :

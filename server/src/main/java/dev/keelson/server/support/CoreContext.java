@@ -1,5 +1,6 @@
 package dev.keelson.server.support;
 
+import java.util.Set;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Tuning;
@@ -25,6 +26,7 @@ public final class CoreContext extends AgentContext {
   private long loggedBytes;
   private long sequencerLagMicros;
   private boolean holdsWritesBack;
+  private Set<Integer> roster = Set.of();
 
   public CoreContext(int node, Tuning tuning, Host host) {
     super(node, Agent.CORE, tuning, randomId(host.random()));
@@ -48,6 +50,15 @@ public final class CoreContext extends AgentContext {
 
   public void setHoldsWritesBack(boolean holds) {
     holdsWritesBack = holds;
+  }
+
+  /** The few nodes that serve a large cluster's workstations. Empty where all do, or if unknown. */
+  public Set<Integer> roster() {
+    return roster;
+  }
+
+  public void setRoster(Set<Integer> nodes) {
+    roster = nodes;
   }
 
   /** How long events wait for the core's thread or, if longer, for the sequencer's. */
