@@ -1,21 +1,21 @@
 package dev.keelson.simulation;
 
-import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.simulation.world.Tap;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.Set;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Program;
+import dev.keelson.simulation.world.Tap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

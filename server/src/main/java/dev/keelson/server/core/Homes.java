@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import java.util.Set;
 import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.Raft;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -172,8 +172,12 @@ final class Homes {
       others.remove(Integer.valueOf(heard.node));
     }
     if (!context.roster().isEmpty()) {
-      var bare = new PeerMessage.Homes(HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of());
-      others.stream().filter(node -> !raft.voters().contains(node)).forEach(node -> context.send(node, bare));
+      var bare =
+          new PeerMessage.Homes(
+              HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of());
+      others.stream()
+          .filter(node -> !raft.voters().contains(node))
+          .forEach(node -> context.send(node, bare));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import java.util.Set;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -10,6 +9,7 @@ import dev.keelson.server.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -44,7 +44,8 @@ final class Reachability {
   }
 
   void onHere(int from, PeerMessage.Here here) {
-    if (here.identity() == feed.identity() && (heardMicros.containsKey(from) || feed.everyMember().contains(from))) {
+    if (here.identity() == feed.identity()
+        && (heardMicros.containsKey(from) || feed.everyMember().contains(from))) {
       heardMicros.put(from, context.now());
       if (here.hearsYou()) {
         gateways.accept(new ToGateway.Heard(from));

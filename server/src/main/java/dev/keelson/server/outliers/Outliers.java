@@ -208,7 +208,10 @@ public final class Outliers {
   }
 
   private void lead(long now) {
-    long restMicros = current.keySet().equals(announced) ? REPEAT_MICROS : Math.min(REPEAT_MICROS, REST_MICROS_PER_NODE * feed.members().size());
+    long restMicros =
+        current.keySet().equals(announced)
+            ? REPEAT_MICROS
+            : Math.min(REPEAT_MICROS, REST_MICROS_PER_NODE * feed.members().size());
     if (now >= announcedMicros + restMicros) {
       announced = current.keySet();
       announcedMicros = now;

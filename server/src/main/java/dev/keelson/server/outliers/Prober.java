@@ -1,6 +1,5 @@
 package dev.keelson.server.outliers;
 
-import java.util.Set;
 import static dev.keelson.server.wire.PeerMessage.NO_ECHO;
 
 import dev.keelson.server.ledger.LedgerView;
@@ -14,6 +13,7 @@ import dev.keelson.server.wire.Vitals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -360,7 +360,9 @@ final class Leader {
     progress.heartbeatMicros = now + RaftLimits.HEARTBEAT_MICROS;
   }
 
-  /** Only a learner that is keeping up, and that no workstations wait for, relays or is relayed to. */
+  /**
+   * Only a learner that is keeping up, and that no workstations wait for, relays or is relayed to.
+   */
   private boolean isRelayed(int node, Progress progress, long now) {
     return (progress.isMirror || followers.size() >= FeedRelay.GROUPS + log.voters().size())
         && !progress.probing

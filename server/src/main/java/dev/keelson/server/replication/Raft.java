@@ -607,7 +607,8 @@ public final class Raft {
     if (follower == null) {
       return;
     }
-    if (machine.identity() != 0 && follower.accept(append, isRelayed, commitIndex, boot, context.now())) {
+    if (machine.identity() != 0
+        && follower.accept(append, isRelayed, commitIndex, boot, context.now())) {
       if (!isHeldBack) {
         commitIndex =
             Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));

@@ -97,10 +97,13 @@ final class MovePlanner {
       // All commits wait meanwhile, so most shards are ruled out without a look at the other nodes.
       boolean hasCause =
           purpose == Purpose.MENDING
-              ? layout.isUnsafe(now, nodes::isLost) || now.replicas().stream().anyMatch(needsRelief::test)
+              ? layout.isUnsafe(now, nodes::isLost)
+                  || now.replicas().stream().anyMatch(needsRelief::test)
               : layout.isOnACrowdedNode(now);
       ReplicaLayout.Move move =
-          hasCause && mayMove(shard, purpose) ? chooseMove(shard, layout, purpose, needsRelief) : null;
+          hasCause && mayMove(shard, purpose)
+              ? chooseMove(shard, layout, purpose, needsRelief)
+              : null;
       if (move == null) {
         continue;
       }

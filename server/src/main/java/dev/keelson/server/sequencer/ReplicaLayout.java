@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import java.util.stream.Stream;
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.keelson.server.support;
 
-import java.util.Set;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
