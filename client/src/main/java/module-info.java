@@ -7,6 +7,10 @@ module keelson.client {
   requires static java.management;
 
   exports dev.keelson.client;
+  exports dev.keelson.client.internal.draft to
+      keelson.objects;
+  exports dev.keelson.client.internal.format to
+      keelson.objects;
   exports dev.keelson.client.internal.heap to
       keelson.objects;
   exports dev.keelson.client.internal.editing to
@@ -18,6 +22,8 @@ module keelson.client {
   exports dev.keelson.client.internal.table to
       keelson.objects;
   exports dev.keelson.client.internal.txn to
+      keelson.objects;
+  exports dev.keelson.client.internal.view to
       keelson.objects;
   // For the codecs of their records.
   exports dev.keelson.client.internal.cachefile to

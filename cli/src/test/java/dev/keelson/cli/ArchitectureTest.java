@@ -75,6 +75,7 @@ class ArchitectureTest {
         packages("server.", "limits " + below));
   }
 
+  /** Up to {@code txn} they know only ids and bytes. */
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
     "heap, heap",
@@ -84,11 +85,14 @@ class ArchitectureTest {
     "cachefile, platform cache session",
     "ahead, platform cache session",
     "view, platform cache session ahead",
-    "index, index",
-    "table, cache index",
-    "txn, platform cache session view index table",
-    "work, platform cache cachefile session view table txn",
-    "editing, platform cache session view index table txn work",
+    "txn, platform cache session view",
+    "format, cache",
+    "index, cache view txn format",
+    "table, cache view txn format index",
+    "undo, cache view txn format index table",
+    "draft, cache session view txn index table",
+    "work, platform cache cachefile session view txn format table undo draft",
+    "editing, platform cache session view txn format index table undo draft work",
   })
   void clientPackagesAreLayered(String part, String below) {
     String prefix = "client.internal.";

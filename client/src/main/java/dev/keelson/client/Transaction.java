@@ -1,6 +1,6 @@
 package dev.keelson.client;
 
-import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.draft.Draft;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 

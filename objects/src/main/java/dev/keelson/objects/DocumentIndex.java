@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.index.Node;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Scalar;
 import dev.keelson.objects.internal.structures.NodeCodec;

@@ -2,7 +2,7 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;

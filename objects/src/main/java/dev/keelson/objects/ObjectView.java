@@ -1,14 +1,15 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.internal.view.BaseView;
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.txn.Offline;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -226,7 +227,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     try (var held = guard.lock()) {
       return Optional.of(TableReader.of(view()).definitionFor(table, IndexSpec.MEMBERS));
     } catch (UnavailableException notCached) {
-      if (Offline.is(view())) {
+      if (view() instanceof BaseView own && own.isOffline()) {
         return Optional.empty();
       }
       throw notCached;

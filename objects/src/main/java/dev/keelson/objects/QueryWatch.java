@@ -111,7 +111,7 @@ final class QueryWatch<T> {
   /** Runs the query, and watches what it read from its snapshot on, so that no change is missed. */
   private Answer<T> answer() {
     Answer<T> answer = database.read(this::ask);
-    boolean polls = answer.view.hasReadWholeTable() && answer.read.size() > MOST_WATCHED_OF_A_TABLE;
+    boolean polls = answer.view.hasScannedFully() && answer.read.size() > MOST_WATCHED_OF_A_TABLE;
     if (polls || answer.read.without(watched).pageCount() > 0) {
       // The old watch ends first, since both together may pass the limit.
       current.get().close();

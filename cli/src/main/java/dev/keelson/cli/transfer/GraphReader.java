@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;

@@ -2,7 +2,7 @@ package dev.keelson.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Snapshot;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;

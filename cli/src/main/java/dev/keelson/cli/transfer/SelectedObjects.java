@@ -7,7 +7,7 @@ import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.CopyJournal;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;

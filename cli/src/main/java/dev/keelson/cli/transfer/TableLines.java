@@ -2,7 +2,7 @@ package dev.keelson.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableCheck;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;

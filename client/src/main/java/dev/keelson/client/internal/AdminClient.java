@@ -440,7 +440,7 @@ public final class AdminClient implements Admin {
         history,
         tx -> {
           tx.prefetch(ids);
-          tx.bypassUpkeep();
+          tx.bypassHook();
           batch.forEach(entry -> tx.createAt(entry.id(), entry.value()));
           return true;
         });

@@ -1,5 +1,9 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.internal.table.TableHook;
+
+import dev.keelson.client.internal.format.TypedFormat;
+
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -104,11 +108,11 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     Duration timeout = options.timeout();
     timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
     session =
-        new Session(platform, options, new Cache(options.cacheBytes(), platform::forcesRarePath));
+        new Session(platform, options, new Cache(options.cacheBytes(), TypedFormat.INSTANCE, platform::forcesRarePath));
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
     refiller = new Refiller(session, revalidator, this::awaitSaved);
-    transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, timeoutNanos);
+    transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, TableHook::new, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;

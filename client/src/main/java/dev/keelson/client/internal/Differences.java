@@ -2,7 +2,7 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Streams;

@@ -8,7 +8,7 @@ import dev.keelson.client.Checkout;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Sum;

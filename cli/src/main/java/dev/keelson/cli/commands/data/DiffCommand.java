@@ -10,7 +10,7 @@ import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.cli.transfer.UnfinishedRestore;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Iterator;

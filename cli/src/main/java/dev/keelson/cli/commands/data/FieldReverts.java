@@ -4,7 +4,7 @@ import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.objects.Document;

@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.data;
 
+import dev.keelson.client.internal.format.TypedFormat;
+
 import static dev.keelson.cli.console.Printable.printable;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -14,7 +16,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.view.StructureParts;
 import dev.keelson.protocol.TakeOver;
 import java.time.Duration;
@@ -215,7 +217,7 @@ public final class LogCommand extends Subcommand {
     if (!IndexNodes.isNodeOrSum(value.orElse(null))) {
       return commit -> commit.written().contains(id) || commit.deleted().contains(id);
     }
-    StructureParts parts = new StructureParts(List.of(id));
+    StructureParts parts = new StructureParts(TypedFormat.INSTANCE, List.of(id));
     LongConsumer readParts =
         number -> {
           try (Snapshot then = history.asOf(number)) {

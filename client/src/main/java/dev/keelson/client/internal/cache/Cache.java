@@ -79,6 +79,7 @@ public final class Cache {
   public final DecodedShare decodedShare;
 
   public final Budget budget;
+  public final ValueFormat format;
 
   private final long budgetBytes;
   private final PageTable pages = new PageTable();
@@ -103,15 +104,16 @@ public final class Cache {
   public volatile long origin;
 
   public Cache(long budgetBytes) {
-    this(budgetBytes, () -> false);
+    this(budgetBytes, ValueFormat.OPAQUE, () -> false);
   }
 
   /** A simulation forces pulls, which its small pages and short runs would seldom earn. */
-  public Cache(long budgetBytes, BooleanSupplier forcesPull) {
-    this(new Budget(budgetBytes), forcesPull);
+  public Cache(long budgetBytes, ValueFormat format, BooleanSupplier forcesPull) {
+    this(new Budget(budgetBytes), format, forcesPull);
   }
 
-  private Cache(Budget budget, BooleanSupplier forcesPull) {
+  private Cache(Budget budget, ValueFormat format, BooleanSupplier forcesPull) {
+    this.format = format;
     this.pullPolicy = new PullPolicy(forcesPull);
     this.budget = budget;
     this.budgetBytes = budget.cacheBytes();
@@ -283,7 +285,7 @@ public final class Cache {
     ArrayDeque<Page> kept = new ArrayDeque<>(shared == 0 ? List.of() : pages.byRecency());
     Unloaded pending = unloaded.take();
     clear();
-    Cache next = new Cache(budget, pullPolicy.isForced);
+    Cache next = new Cache(budget, format, pullPolicy.isForced);
     next.watched.addAll(watched);
     if (picture.isKept()) {
       next.picture.keepFrom(0);

@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.cache.ValueFormat.ListedTree;
+
+
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
@@ -74,7 +77,7 @@ public final class ChangedIndexes {
   private final Map<Long, List<InView>> inViews = new HashMap<>();
 
   /** The trees that were wanted, for each table whose definition is among the changed. */
-  private final Map<Long, Set<TableStripe>> stripesInUse = new HashMap<>();
+  private final Map<Long, Set<ListedTree>> stripesInUse = new HashMap<>();
 
   /** Pages that were dropped since the last save, which the cache file need not keep. */
   private final Set<Long> dropped = new HashSet<>();
@@ -132,8 +135,8 @@ public final class ChangedIndexes {
    * @param head the object's latest version, if that is known
    */
   void onOutdated(long id, Copy old, long until, @Nullable Copy head) {
-    if (!IndexNodes.isNodeOrSum(old.value())) {
-      for (TableStripe stripe : TableStripe.allIn(old.value())) {
+    if (!cache.format.canBranch(old.value())) {
+      for (ListedTree stripe : cache.format.treesOf(old.value())) {
         if (isWanted(stripe.root())) {
           stripesInUse.computeIfAbsent(id, unused -> new LinkedHashSet<>()).add(stripe);
           compareLater(new Before(id, List.of(), until));
@@ -148,11 +151,11 @@ public final class ChangedIndexes {
     }
     if (head == null
         || head.isWithheld()
-        || IndexNodes.isBranch(head.value())
+        || cache.format.isBranch(head.value())
         || candidates.contains(id)) {
       Before before = new Before(id, below(id, old), until);
       compareLater(before);
-      if (IndexNodes.isBranch(old.value()) && cache.views.hasReaderIn(old.number(), until)) {
+      if (cache.format.isBranch(old.value()) && cache.views.hasReaderIn(old.number(), until)) {
         InView inView = new InView(before, old.number());
         for (long child : before.children) {
           List<InView> parents = inViews.computeIfAbsent(child, unused -> new ArrayList<>(1));
@@ -200,13 +203,14 @@ public final class ChangedIndexes {
     }
     for (Before before : toCompareWith(number)) {
       if (cache.find(before.id, number) instanceof Copy now) {
-        List<Long> children = IndexNodes.children(now.value());
+        List<Long> children = cache.format.children(now.value());
         List<Long> nodes =
             wasCandidateLeaf(before, now) ? children : inChangedRuns(before.children, children);
         addChildren(before.id, nodes, now, before.until, number, needed);
-        List<TableStripe> stripes = TableStripe.allIn(now.value());
+        List<ListedTree> stripes = cache.format.treesOf(now.value());
         stripesInUse.getOrDefault(before.id, Set.of()).stream()
-            .flatMap(used -> used.successorsAmong(stripes).stream())
+            .filter(used -> !stripes.contains(used))
+.flatMap(used -> stripes.stream().filter(next -> next.purpose().equals(used.purpose())))
             .forEach(next -> add(next.root(), ROOT_BYTES, 0, number, needed));
       }
     }
@@ -230,7 +234,7 @@ public final class ChangedIndexes {
     }
     for (long id : leaves) {
       if (candidates.contains(id) && cache.find(id, number) instanceof Copy leaf) {
-        named.addAll(IndexNodes.members(leaf.value()));
+        named.addAll(cache.format.members(leaf.value()));
       }
     }
     Set<Long> members = new LinkedHashSet<>();
@@ -252,7 +256,7 @@ public final class ChangedIndexes {
   /** Also true of such a branch if it has none of its children left, which does no harm. */
   private boolean wasCandidateLeaf(Before before, Copy now) {
     return candidates.contains(before.id)
-        && Collections.disjoint(before.children, IndexNodes.children(now.value()));
+        && Collections.disjoint(before.children, cache.format.children(now.value()));
   }
 
   /** Ends the search up to a commit. A node that has changed again since is looked at again. */
@@ -393,9 +397,9 @@ public final class ChangedIndexes {
 
   /** See {@link Before}. */
   private List<Long> below(long id, Copy node) {
-    return candidates.contains(id) && !IndexNodes.isBranch(node.value())
-        ? IndexNodes.members(node.value())
-        : IndexNodes.children(node.value());
+    return candidates.contains(id) && !cache.format.isBranch(node.value())
+        ? cache.format.members(node.value())
+        : cache.format.children(node.value());
   }
 
   /** A child's keys are like its parent's, and so are the queries that read it. */
@@ -405,7 +409,7 @@ public final class ChangedIndexes {
       some.forEach(candidates::add);
     }
     if (!some.isEmpty()) {
-      long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
+      long bytes = parent.weight() * ENTRIES_A_NODE / cache.format.children(parent.value()).size();
       some.forEach(child -> add(child, bytes, since, number, needed));
     }
   }
@@ -415,7 +419,7 @@ public final class ChangedIndexes {
         && needed.add(id)
         && cache.find(id, number) instanceof Copy node
         && node.number() > since) {
-      addChildren(id, IndexNodes.children(node.value()), node, since, number, needed);
+      addChildren(id, cache.format.children(node.value()), node, since, number, needed);
     }
   }
 

@@ -22,7 +22,7 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Grid;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Tx;

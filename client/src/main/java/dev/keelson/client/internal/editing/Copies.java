@@ -12,7 +12,7 @@ import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.SavedWork;
-import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -19,7 +19,7 @@ import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.SaveSize;
 import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.editing.log.StoredEdits;
-import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.SparePages;

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.table.TableHook;
+
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.QueryResult;
 import dev.keelson.client.internal.index.Entries;
@@ -44,7 +46,7 @@ final class RecordedQuery implements TableReader.Scanner {
     this.query = query;
     this.reader = reader;
     seesEdits = !reader.writes().isEmpty();
-    isOwn = seesEdits ? host.draft.tableHook().writtenAsOfNow() : id -> false;
+    isOwn = seesEdits ? TableHook.of(host.draft).writtenAsOfNow() : id -> false;
   }
 
   Entries.Scan run() {

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.table.TableForms;
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
@@ -20,7 +22,7 @@ final class SavedReferences {
     if (StoredForms.ifInstalled().isEmpty()) {
       return;
     }
-    AddedReferences references = new AddedReferences();
+    AddedReferences references = new AddedReferences(value -> TableForms.installed().references(value));
     log.objects.ids().forEach(references::onWrite);
     log.structures
         .keys()

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.table.TableHook;
+
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
@@ -181,7 +183,7 @@ final class Saver {
     changes.applyIn(tx);
     if (last != null) {
       last.accept(tx);
-      Changes additions = tx.takeAdditions();
+      Changes additions = TableHook.of(tx).takeLateWrites();
       additions
           .entries()
           .forEach(
@@ -215,7 +217,7 @@ final class Saver {
     try {
       Arrays.stream(edit.written())
           .filter(id -> !log.objects.isCreated(id))
-          .forEach(tx::checkMayReplace);
+          .forEach(tx.system()::checkMayReplace);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s. Nothing was saved. Discard \"%s\".".formatted(e.getMessage(), edit.label()), e);

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.index;
 
+import dev.keelson.client.internal.txn.CommitHook;
+
 import dev.keelson.client.Transaction;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,7 +15,7 @@ import java.util.stream.LongStream;
  * @param entries by index, each key's new id or {@link Entry#NONE}
  * @param sums by the id of a sum, the amount to add
  */
-public record Changes(Map<IndexId, NavigableMap<Object, Long>> entries, Map<Long, Long> sums) {
+public record Changes(Map<IndexId, NavigableMap<Object, Long>> entries, Map<Long, Long> sums) implements CommitHook.LateWrites {
   public Changes() {
     this(new LinkedHashMap<>(), new LinkedHashMap<>());
   }
@@ -41,6 +43,7 @@ public record Changes(Map<IndexId, NavigableMap<Object, Long>> entries, Map<Long
   }
 
   /** Writes them to the structures' objects. */
+  @Override
   public void applyIn(Transaction tx) {
     if (entries.size() + sums.size() > 1) {
       tx.prefetch(

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.index;
 
+import dev.keelson.client.internal.format.Membership;
+
 /**
  * Names an index or a set.
  *
@@ -16,5 +18,5 @@ public record IndexId(long root, String type) {
   }
 
   /** The stored type of the nodes of a table's indexes. */
-  public static final String TABLE = "Index<Table>";
+  public static final String TABLE = Membership.NODE;
 }

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.index;
 
+import dev.keelson.client.internal.txn.Contention;
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.View;

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.view.BaseView;
+
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Transaction;
@@ -14,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * committed, so none may run in a database that was restored meanwhile.
  */
 public final class Job {
-  /** The view that a body is given. */
-  public interface InHistory {
-    /** The cache of the history that it reads. */
-    Cache history();
-  }
 
   final Database database;
 
@@ -43,7 +40,7 @@ public final class Job {
 
   private <V extends View> V checked(V view) {
     if (history == null) {
-      history = ((InHistory) view).history();
+      history = ((BaseView) view).cache;
     } else if (history.isVoid()) {
       throw new DatabaseReplacedException();
     }

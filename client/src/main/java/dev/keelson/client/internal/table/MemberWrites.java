@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.format.Membership;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entry;

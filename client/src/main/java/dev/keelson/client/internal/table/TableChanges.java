@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;

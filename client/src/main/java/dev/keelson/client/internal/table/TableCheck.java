@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;

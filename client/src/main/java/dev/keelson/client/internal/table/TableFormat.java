@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.txn.Tx;
+
 import dev.keelson.client.View;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
@@ -24,7 +26,7 @@ public enum TableFormat {
   /** The format that a table in this one may take on. No client that may connect loses a table. */
   TableFormat upgraded(View view) {
     return this == UNTYPED
-            && ((TableTransaction) view).releases() instanceof NodeStatus.Releases releases
+            && ((Tx) view).releases() instanceof NodeStatus.Releases releases
             && knowsTypes(releases.oldestClient())
         ? TYPED
         : this;

@@ -1,5 +1,13 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.txn.Tx;
+
+import dev.keelson.client.internal.txn.PartialReads;
+
+import dev.keelson.client.internal.txn.Attempt;
+
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.CandidateNodes;
@@ -95,14 +103,13 @@ public record TableReader(
     TableReader tables();
   }
 
-  /** A view that is told when a query must go through a whole table. */
-  public interface Scanning {
-    void onWholeTableRead();
-  }
 
   public static TableReader of(View view) {
-    return view instanceof Holder holder
-        ? holder.tables()
+    if (view instanceof Holder holder) {
+      return holder.tables();
+    }
+    return view instanceof Tx tx
+        ? TableHook.of(tx).tables()
         : ofStored(view, new StoredStructures(view));
   }
 
@@ -142,8 +149,8 @@ public record TableReader(
 
   /** Fetches the members that have no entry in an index, or given null all, and tells of each. */
   void forEachMemberNotIn(long table, @Nullable StoredIndex index, LongConsumer told) {
-    if (internals instanceof Scanning view) {
-      view.onWholeTableRead();
+    if (internals instanceof Attempt view) {
+      view.onFullScan();
     }
     PageMasks rest = new PageMasks();
     forEachMember(table, rest::add);
@@ -220,11 +227,24 @@ public record TableReader(
     return answer(table, spec, new TableQuery.Box(numbers));
   }
 
-  /** See {@link ByIndex}. */
+  /**
+   * Reads a definition only for the index that serves this query, so that a transaction can outlast
+   * a change to the table's other indexes. See {@link ByIndex}.
+   */
   public TableDefinition definitionFor(long table, IndexSpec spec) {
-    return internals instanceof TableTransaction view
-        ? view.definitionFor(table, spec)
+    return internals instanceof Tx tx
+        ? tx.readInPart(
+            table,
+            () -> TableDefinition.read(tx, table),
+            definition -> definition.serving(spec).map(QueriedIndex::new))
         : TableDefinition.read(internals, table);
+  }
+
+  private record QueriedIndex(StoredIndex index) implements PartialReads.Part {
+    @Override
+    public boolean isIn(byte[] later) {
+      return TableForms.installed().definitions().decode(later).current(index).isPresent();
+    }
   }
 
   StoredIndex ready(long table, IndexSpec spec) {

@@ -1,5 +1,9 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.txn.Tx;
+
+import dev.keelson.client.internal.format.Membership;
+
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
@@ -60,7 +64,7 @@ public final class Upkeep {
   }
 
   public static void bypass(Transaction tx) {
-    ((TableTransaction) tx).bypassUpkeep();
+    ((Tx) tx).bypassHook();
   }
 
   /** Refuses a write that only an undo or the library may make. */

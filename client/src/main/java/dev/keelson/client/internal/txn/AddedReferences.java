@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.function.Function;
+
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -13,6 +16,13 @@ public final class AddedReferences {
   private final PageMasks holders = new PageMasks();
   private final PageMasks targets = new PageMasks();
 
+  private final Function<byte[], long[]> references;
+
+  /** The function gives the ids that a value refers to. */
+  public AddedReferences(Function<byte[], long[]> references) {
+    this.references = references;
+  }
+
   public void onWrite(long holder) {
     holders.add(holder);
   }
@@ -25,9 +35,9 @@ public final class AddedReferences {
   /** One target that has never existed, if there is any. An offline edit cannot tell. */
   public OptionalLong findMissing(Tx tx) {
     return (holders.pageCount() == 0 && targets.pageCount() == 0)
-            || (tx instanceof Draft edit && edit.isOffline())
+            || tx.isOffline()
         ? OptionalLong.empty()
-        : ReferenceCheck.findMissing(tx, holders.toSet(), targets.toSet());
+        : ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet());
   }
 
   /** Throws if there is such a target. */

@@ -10,8 +10,6 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
-import dev.keelson.client.internal.table.Job;
-import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
  * pause cannot make it miss one (I5, I6).
  */
-public class Attempt extends OnlineView implements Job.InHistory, TableReader.Scanning {
+public class Attempt extends OnlineView {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
@@ -53,9 +51,9 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
 
   private static final int MAX_CONFLICTS = 4096;
 
-  final PageMasks reads = cache.spares.takeReadSet();
+  protected final PageMasks reads = cache.spares.takeReadSet();
 
-  private boolean hasReadWholeTable;
+  private boolean hasScannedFully;
 
   /** Its call's place among those that run, if it has one of its own. */
   ConcurrencyLimiter.@Nullable Permit permit;
@@ -153,7 +151,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Points the cursor at an object of the page at hand, which may be read for the first time. */
-  void pointAtCommitted(long id, Need need, boolean first) {
+  protected void pointAtCommitted(long id, Need need, boolean first) {
     if (isCached(id, need) && !(first && (hotSlots & Ids.bit(id)) != 0)) {
       countHit(id);
     } else {
@@ -175,7 +173,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Whether an error has left it unable to go on. One that only reads is never left so. */
-  boolean isBroken() {
+  protected boolean isBroken() {
     return false;
   }
 
@@ -286,18 +284,14 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
     return reads.toSet();
   }
 
-  @Override
-  public final Cache history() {
-    return cache;
+
+  /** Notes that a query went through all it could find, so that its reads are too many to watch. */
+  public final void onFullScan() {
+    hasScannedFully = true;
   }
 
-  @Override
-  public final void onWholeTableRead() {
-    hasReadWholeTable = true;
-  }
-
-  public final boolean hasReadWholeTable() {
-    return hasReadWholeTable;
+  public final boolean hasScannedFully() {
+    return hasScannedFully;
   }
 
   public final boolean isInHistoryOf(Attempt other) {
@@ -319,7 +313,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Whether the attempt sees every commit that was acknowledged before the caller's call. */
-  final boolean isConfirmed() {
+  protected final boolean isConfirmed() {
     return snapshot() >= present;
   }
 
@@ -474,7 +468,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Whether a read had to throw because the attempt is doomed. */
-  final boolean wasInterrupted() {
+  protected final boolean wasInterrupted() {
     return interrupted;
   }
 
@@ -491,7 +485,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Is told that the body asks for the snapshot's number. */
-  void beforeShowingNumber() {}
+  protected void beforeShowingNumber() {}
 
   final void noteHotRead(long id) {
     hotReads.add(id);
@@ -499,7 +493,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Is told of each object as it joins the read set, with the cursor at it. */
-  void onFirstRead(long id) {}
+  protected void onFirstRead(long id) {}
 
   /** The slots of a page, which has been located, where only a deletion is a conflict. */
   long slotsThatMustExist(long pageId) {
@@ -527,7 +521,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   }
 
   /** Moves the cache, if that pays before a hot object's first read, and tells whether it did. */
-  boolean movesForHotObject(long id) {
+  protected boolean movesForHotObject(long id) {
     if (isConfirmed()) {
       return false;
     } else if (risksHotCopies && (isCached(id, Need.VALUE) || session.hasSite())) {

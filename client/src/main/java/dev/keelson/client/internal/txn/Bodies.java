@@ -27,7 +27,7 @@ public final class Bodies {
     this.platform = platform;
   }
 
-  <T extends @Nullable Object> T run(Attempt attempt, Supplier<T> body) {
+  public <T extends @Nullable Object> T run(Attempt attempt, Supplier<T> body) {
     Object thread = platform.currentThread();
     Attempt outer = running.putIfAbsent(thread, attempt);
     try {

@@ -1,13 +1,12 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.index.Changes;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.List;
 
 /**
- * What a transaction read and wrote before its {@link Additions} were made. If only those lose to
+ * What a transaction read and wrote before its {@link CommitHook} added to that. If only the additions lose to
  * another commit, a later attempt repeats this and makes them anew, without the body.
  */
 record BodyEffects(
@@ -16,9 +15,9 @@ record BodyEffects(
     List<Write> writes,
     ObjectSet created,
     String message,
-    Changes additions) {
+    CommitHook.LateWrites additions) {
 
-  static BodyEffects of(Tx tx, Changes additions) {
+  static BodyEffects of(Tx tx, CommitHook.LateWrites additions) {
     return new BodyEffects(
         tx.snapshot(),
         tx.reads.toSet(),
@@ -29,7 +28,7 @@ record BodyEffects(
   }
 
   /**
-   * Reads and writes the same in a new attempt. If anything that was read has changed, it writes
+   * Reads and writes the same in a new attempt, and finishes that. If anything that was read has changed, it writes
    * nothing and returns false.
    */
   boolean repeatIn(Tx tx) {
@@ -49,6 +48,7 @@ record BodyEffects(
         tx.system().repeat(write, created.contains(write.id()));
       }
       tx.message = message;
+      tx.finish(additions);
       return true;
     } finally {
       tx.viewLock.holder = outer;

@@ -131,7 +131,7 @@ public final class Committer {
               tx.message,
               tx.defers(),
               tx.deferred.toRequest(),
-              tx.writes.wholes());
+              tx.writes.wholes(tx.cache.format));
       announce(tx, incarnation, id);
       Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {

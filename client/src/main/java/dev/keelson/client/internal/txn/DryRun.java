@@ -2,7 +2,6 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.Commit;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.index.Changes;
 import java.util.function.LongSupplier;
 
 /** Lets a command make a transaction's changes and check its constraints, and commit nothing. */
@@ -24,7 +23,7 @@ public final class DryRun {
 
   /** Is the last call of a body. */
   public static void end(View transaction) {
-    ((Tx) transaction).finish(new Changes());
+    ((Tx) transaction).finish(CommitHook.LateWrites.NONE);
     throw new Ended();
   }
 }

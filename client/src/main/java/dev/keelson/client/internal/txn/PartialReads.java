@@ -1,5 +1,19 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.function.Supplier;
+
+import java.util.function.Function;
+
+import java.util.Optional;
+
+import java.util.HashSet;
+
+import java.util.HashMap;
+
+import java.util.Set;
+
+import java.util.Map;
+
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
@@ -14,12 +28,22 @@ import org.jspecify.annotations.Nullable;
  * indexes in a table's definition. A newer version of one is no conflict if that part is unchanged.
  * Guarded by the view's lock.
  */
-final class PartialReads {
+public final class PartialReads {
+  /** What was used of an object. Equal parts are checked once. */
+  public interface Part {
+    /** Whether a later value of the object has it unchanged. */
+    boolean isIn(byte[] later);
+  }
+
   private final BaseView view;
   private final TxLock lock;
   private final WriteSet writes;
   private @Nullable RootNames rootNames;
-  private @Nullable QueriedIndexes queried;
+
+  /** For each object that has been read only for these. */
+  private @Nullable Map<Long, Set<Part>> parts;
+
+  private boolean isReadingPart;
 
   PartialReads(BaseView view, TxLock lock, WriteSet writes) {
     this.view = view;
@@ -27,7 +51,7 @@ final class PartialReads {
     this.writes = writes;
   }
 
-  /** Is told of every read. One that came through neither of its parts uses the whole object. */
+  /** Is told of every read. One that is not for a name or a part uses the whole object. */
   void onRead(long id) {
     if (Ids.page(id) == Ids.ROOT_PAGE) {
       roots().onLocated(id);
@@ -38,8 +62,8 @@ final class PartialReads {
 
   /** The same for a read that a decoded value has served. */
   void onDecodedRead(long id) {
-    if (queried != null) {
-      queried.onRead(id);
+    if (parts != null && !isReadingPart) {
+      parts.remove(id);
     }
   }
 
@@ -48,14 +72,29 @@ final class PartialReads {
     return rootNames;
   }
 
-  QueriedIndexes indexes() {
-    queried = queried == null ? new QueriedIndexes() : queried;
-    return queried;
+  /** Reads an object. If no part of it is named, or it was read before, all of it counts. */
+  <T> T read(long id, boolean wasRead, Supplier<T> read, Function<T, Optional<Part>> partOf) {
+    parts = parts == null ? new HashMap<>() : parts;
+    Set<Part> used = wasRead ? parts.get(id) : new HashSet<>();
+    T value;
+    isReadingPart = true;
+    try {
+      value = read.get();
+    } finally {
+      isReadingPart = false;
+    }
+    if (used != null && partOf.apply(value).orElse(null) instanceof Part part) {
+      used.add(part);
+      parts.put(id, used);
+    } else {
+      parts.remove(id);
+    }
+    return value;
   }
 
   boolean contains(long id) {
     return (rootNames != null && rootNames.isReadOnlyByName(id))
-        || (queried != null && queried.areAllThatWasReadOf(id));
+        || (parts != null && parts.containsKey(id));
   }
 
   /**
@@ -69,7 +108,7 @@ final class PartialReads {
     for (Version newer : changed) {
       if (!BaseView.isObject(newer.id())) {
         buckets.add(newer);
-      } else if (!Objects.requireNonNull(queried).areIn(newer.id(), later.apply(newer.id()))) {
+      } else if (!(later.apply(newer.id()) instanceof byte[] value && Objects.requireNonNull(parts).getOrDefault(newer.id(), Set.of()).stream().allMatch(part -> part.isIn(value)))) {
         return false;
       }
     }

@@ -1,9 +1,10 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.function.Function;
+
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
@@ -24,12 +25,14 @@ import java.util.function.LongConsumer;
  */
 final class ReferenceCheck {
   private final Tx tx;
+  private final Function<byte[], long[]> references;
   private final Cursor head = new Cursor();
 
   /** The targets that are not known to have existed. */
   private final PageMasks unknown = new PageMasks();
 
-  private ReferenceCheck(Tx tx) {
+  private ReferenceCheck(Tx tx, Function<byte[], long[]> references) {
+ this.references = references;
     this.tx = tx;
   }
 
@@ -39,8 +42,8 @@ final class ReferenceCheck {
    * @param holders written objects, whose values are searched for references
    * @param targets further references, from entries and roots
    */
-  static OptionalLong findMissing(Tx tx, ObjectSet holders, ObjectSet targets) {
-    ReferenceCheck check = new ReferenceCheck(tx);
+  static OptionalLong findMissing(Tx tx, Function<byte[], long[]> references, ObjectSet holders, ObjectSet targets) {
+    ReferenceCheck check = new ReferenceCheck(tx, references);
     tx.change(
         () -> {
           tx.checkOpen();
@@ -58,7 +61,7 @@ final class ReferenceCheck {
       return;
     }
     long[] held = null;
-    for (long target : referencesIn(write.value())) {
+    for (long target : references.apply(write.value())) {
       if (!isKnown(target)) {
         held = held == null ? heldBefore(holder) : held;
         if (Arrays.binarySearch(held, target) < 0) {
@@ -72,7 +75,7 @@ final class ReferenceCheck {
   private long[] heldBefore(long holder) {
     long[] held =
         !tx.writes.created().contains(holder) && tx.inspectValue(holder) instanceof byte[] value
-            ? referencesIn(value)
+            ? references.apply(value)
             : new long[0];
     Arrays.sort(held);
     return held;
@@ -161,9 +164,9 @@ final class ReferenceCheck {
             });
   }
 
-  private static void forEachTarget(long holder, byte[] value, LongConsumer told) {
+  private void forEachTarget(long holder, byte[] value, LongConsumer told) {
     if (BaseView.isObject(holder)) {
-      Arrays.stream(referencesIn(value)).forEach(told);
+      Arrays.stream(references.apply(value)).forEach(told);
     } else {
       Roots.DECODER.decode(value).values().forEach(told::accept);
     }
@@ -188,7 +191,4 @@ final class ReferenceCheck {
         });
   }
 
-  private static long[] referencesIn(byte[] value) {
-    return TableForms.installed().references(value);
-  }
 }

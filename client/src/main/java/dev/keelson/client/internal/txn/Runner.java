@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+
+
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
@@ -86,10 +88,8 @@ public final class Runner {
 
   public <T extends @Nullable Object> T read(Cache cache, Function<View, T> body) {
     Tx around = shared.bodies.updateAround();
-    if (around != null && NestedRead.joins(around)) {
-      return NestedRead.<T>run(around, body);
-    } else if (around instanceof Draft edit) {
-      return readApart(edit, body);
+    if (around != null) {
+      return around.<T>readNested(body);
     }
     Deadline deadline = shared.fetcher.newDeadline();
     boolean isNested = shared.bodies.isInside();
@@ -130,23 +130,9 @@ public final class Runner {
     return result;
   }
 
-  /** The edit rests on what the last attempt read, whether that returns or throws. */
-  private <T extends @Nullable Object> T readApart(Draft edit, Function<View, T> body) {
-    List<ReadApart> attempts = new ArrayList<>();
-    try {
-      return read(
-          edit.cache,
-          view -> {
-            attempts.add(edit.viewOf((Attempt) view));
-            return body.apply(attempts.getLast());
-          },
-          shared.fetcher.newDeadline(),
-          null);
-    } finally {
-      if (!attempts.isEmpty()) {
-        edit.dependOn(attempts.getLast());
-      }
-    }
+  /** A read that an edit's body makes at the present. Its attempts are given to the body. */
+  public <T extends @Nullable Object> T readApart(Cache cache, Function<Attempt, T> body) {
+    return read(cache, view -> body.apply((Attempt) view), shared.fetcher.newDeadline(), null);
   }
 
   private <T extends @Nullable Object> T read(
@@ -334,7 +320,7 @@ public final class Runner {
   }
 
   /** Whether what a body threw may reach the caller, since it does not come of stale data. */
-  static boolean stands(Throwable thrown, Attempt attempt) {
+  public static boolean stands(Throwable thrown, Attempt attempt) {
     if (thrown instanceof UnavailableException || thrown instanceof OverloadedException) {
       return true;
     }

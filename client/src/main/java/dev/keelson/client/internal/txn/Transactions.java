@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.function.Function;
+
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
@@ -16,6 +18,7 @@ public final class Transactions {
   public final Session session;
   final Heat heat;
   final WriteGuard guard;
+  final Function<Tx, CommitHook> hooks;
   final HotObjectUsage hotUsage;
   public final Fetcher fetcher;
   public final Refiller refiller;
@@ -29,7 +32,8 @@ public final class Transactions {
   private @Nullable AllocatedPages space;
 
   public Transactions(
-      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, long timeoutNanos) {
+      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, Function<Tx, CommitHook> hooks, long timeoutNanos) {
+    this.hooks = hooks;
     this.guard = guard;
     this.session = session;
     heat = new Heat(session.platform);

@@ -1,5 +1,12 @@
 package dev.keelson.client.internal.txn;
 
+import java.util.function.Function;
+
+import dev.keelson.client.internal.txn.CommitHook.LateWrites;
+
+
+
+
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -17,16 +24,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.index.Changes;
-import dev.keelson.client.internal.index.Contention;
-import dev.keelson.client.internal.index.Structures;
-import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Caller;
-import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.table.TableTransaction;
-import dev.keelson.client.internal.table.Upkeep;
-import dev.keelson.client.internal.txn.TableHook.Replaced;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
@@ -51,15 +49,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An attempt that also writes, and that commits only if all that it read is still current. A read
  * looks in the {@link WriteSet}, then among the {@link DeferredReads}, and then at the snapshot,
- * and joins the {@link ReadSet}. A write passes the {@link WriteProtection}, joins the write set
- * and is shown to the {@link TableHook}.
+ * and joins the {@link ReadSet}. A write goes through the {@link Writer}.
  *
  * <p>The view's lock guards it and all its parts. Changes take that through the {@link TxLock}.
  */
-public sealed class Tx extends Attempt
-    implements OpenTransaction, Structures.Holder, TableTransaction, ReservedRoots.Writer
-    permits Draft {
+public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer {
   private static final long FRESH_NANOS = 5_000_000;
+  private static final long LONGEST_LOST_NANOS = Limits.RESERVATION_LIFE_MILLIS * 1_000_000L;
 
   /** What the cache has heard just before a transaction begins. */
   public enum Start {
@@ -69,7 +65,7 @@ public sealed class Tx extends Attempt
     RESERVED
   }
 
-  final WriteSet writes = new WriteSet();
+  protected final WriteSet writes = new WriteSet();
   final ReadSet readSet;
   final DeferredReads deferred = new DeferredReads();
 
@@ -77,17 +73,16 @@ public sealed class Tx extends Attempt
   private final TxLock lock = new TxLock(viewLock);
   private final PartialReads partialReads = new PartialReads(this, lock, writes);
   private final CommittedValues committed = new Committed();
+  private final CommitHook hook;
   private final WriteProtection protection;
-  private final TableHook tableHook;
+  private final Writer writer;
 
   private final Start start;
   private boolean refreshed;
   private long refreshedNanos;
   private @Nullable Reserver reserver;
   private @Nullable Placement placement;
-  private @Nullable Additions additions;
   private @Nullable Contention contention;
-  private @Nullable SystemWrites systemWrites;
   private NodeStatus.@Nullable Releases releases;
   String message = "";
   private boolean over;
@@ -106,25 +101,23 @@ public sealed class Tx extends Attempt
     this.refreshedNanos = beganNanos;
     readSet = new ReadSet(reads, explainsConflicts ? cache.spares.takeSeenVersions() : null);
     protection = new WriteProtection(shared.guard, this, writes, committed);
-    tableHook = new TableHook(this, lock, writes, committed);
+    hook = shared.hooks.apply(this);
+    writer = new Writer(this, lock, writes, readSet, deferred, protection, hook);
   }
 
-  public final TableHook tableHook() {
-    return tableHook;
+  public final CommitHook hook() {
+    return hook;
   }
 
-  public final SystemWrites system() {
-    if (systemWrites == null) {
-      systemWrites = new SystemWrites(this, lock, writes, tableHook, protection, this::overwrite);
-    }
-    return systemWrites;
+  /** For the writes that only the library makes. */
+  public final Writer system() {
+    return writer;
   }
 
-  @Override
-  public final Contention contention() {
+  final Contention contention() {
     if (contention == null) {
       contention =
-          new IndexContention(
+          new Contention(
               hotReads,
               shared.warmForUpdate(),
               writes.ids(),
@@ -147,7 +140,7 @@ public sealed class Tx extends Attempt
   }
 
   /** Reads an object as it is committed: beneath all writes, and never as a deferred value. */
-  void locateCommitted(long id, Need need) {
+  protected void locateCommitted(long id, Need need) {
     change(
         () -> {
           if (deferred.isActive()) {
@@ -214,17 +207,42 @@ public sealed class Tx extends Attempt
     }
   }
 
+  /** Runs a {@code read} that its body makes. */
+  protected <T extends @Nullable Object> T readNested(Function<View, T> body) {
+    // No reservation helps so long a body, which may be waiting for a change that it cannot see.
+    if (!moveToPresent() && computeNanos() >= LONGEST_LOST_NANOS) {
+      throw interrupt();
+    }
+    return new NestedRead(this).<T>run(body);
+  }
+
+  /** Tells whether all that was read is still current. */
+  protected final boolean moveToPresent() {
+    long outer = viewLock.acquire();
+    try {
+      checkOpen();
+      checkIntact();
+      return renewPresent();
+    } finally {
+      viewLock.holder = outer;
+    }
+  }
+
   /** Runs a step that changes what the transaction has read or written. */
-  final void change(Runnable step) {
+  public final void change(Runnable step) {
     lock.run(step);
   }
 
+  public final <T> T locked(Supplier<T> step) {
+    return lock.call(step);
+  }
+
   @Override
-  boolean isBroken() {
+  protected boolean isBroken() {
     return lock.poisonedBy != null;
   }
 
-  final void checkIntact() {
+  protected final void checkIntact() {
     lock.checkIntact();
   }
 
@@ -238,7 +256,7 @@ public sealed class Tx extends Attempt
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          return add(placement().near(near, value.length), value);
+          return writer.create(placement().near(near, value.length), value);
         });
   }
 
@@ -247,7 +265,7 @@ public sealed class Tx extends Attempt
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          return add(placement().apart(value.length), value);
+          return writer.create(placement().apart(value.length), value);
         });
   }
 
@@ -259,62 +277,33 @@ public sealed class Tx extends Attempt
             throw new KeelsonException(
                 "Object " + id + " cannot be restored: its id has been used");
           }
-          add(id, value);
+          writer.create(id, value);
         });
   }
 
   /** The same without asking the cluster, for an id that nobody else has been given. */
-  void createAtSpare(long id, byte[] value) {
+  protected void createAtSpare(long id, byte[] value) {
     change(
         () -> {
           checkOpen();
           readAsUnused(id);
-          add(id, value);
+          writer.create(id, value);
         });
   }
 
   @Override
   public void put(long id, byte[] value) {
-    change(
-        () -> {
-          readExisting(id);
-          Replaced replaced = Replaced.at(at, false);
-          protection.checkReplace(id, at);
-          writes.put(id, Write.Kind.PUT, value);
-          tableHook.onWrite(id, replaced, value);
-        });
+    writer.replace(id, Write.Kind.PUT, value);
   }
 
   @Override
   public void overwrite(long id, byte[] value) {
-    change(
-        () -> {
-          Write earlier = writes.get(id);
-          // Finding it absent is a read. So is finding it present, beside deferred values.
-          if (!isObject(id) || deferred.isActive() || !inspect(id).exists()) {
-            readExisting(id);
-          }
-          if (earlier == null) {
-            readSet.noteVersion(id, at);
-          }
-          Replaced replaced = Replaced.at(at, earlier == null);
-          protection.checkReplace(id, at);
-          writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
-          writes.overwritten().add(id);
-          tableHook.onWrite(id, replaced, value);
-        });
+    writer.overwrite(id, value);
   }
 
   @Override
   public void delete(long id) {
-    change(
-        () -> {
-          readExisting(id);
-          Replaced replaced = Replaced.at(at, false);
-          protection.checkReplace(id, at);
-          writes.put(id, Write.Kind.DELETE, WriteSet.NO_VALUE);
-          tableHook.onWrite(id, replaced, WriteSet.NO_VALUE);
-        });
+    writer.replace(id, Write.Kind.DELETE, WriteSet.NO_VALUE);
   }
 
   @Override
@@ -343,14 +332,6 @@ public sealed class Tx extends Attempt
     protection.lift();
   }
 
-  /** Throws if an application may not replace this object. An offline edit cannot always tell. */
-  public void checkMayReplace(long id) {
-    change(
-        () -> {
-          inspect(id);
-          protection.checkReplace(id, at);
-        });
-  }
 
   @Override
   public void setMessage(String text) {
@@ -377,10 +358,10 @@ public sealed class Tx extends Attempt
     try {
       checkOpen();
       try {
-        boolean isUnfinished = hasAdditions(); // It may have to read.
+        boolean isUnfinished = hook.hasWork(); // It may have to read.
         endBy(fetcher.newDeadline());
         if (isUnfinished) {
-          return commitWith(takeAdditions());
+          return commitWith(hook.takeLateWrites());
         }
       } catch (RuntimeException | Error e) {
         end(false);
@@ -394,21 +375,12 @@ public sealed class Tx extends Attempt
     }
   }
 
-  /** Commits in an update, which can lose on the additions and run again. */
-  private long commitWith(Changes added) {
+  /** Commits in an update, which can lose on the hook's writes and run again. */
+  private long commitWith(LateWrites late) {
     checkIntact();
     while (!isKnownStale()) {
-      BodyEffects effects = BodyEffects.of(this, added);
-      Runner.Result<Boolean> result =
-          shared.runner.update(
-              cache,
-              tx -> {
-                boolean isCurrent = effects.repeatIn(tx);
-                if (isCurrent) {
-                  tx.finish(added);
-                }
-                return isCurrent;
-              });
+      BodyEffects effects = BodyEffects.of(this, late);
+      Runner.Result<Boolean> result = shared.runner.update(cache, effects::repeatIn);
       if (result.value()) {
         sharePages();
         end(false); // The update has counted the commit.
@@ -419,26 +391,12 @@ public sealed class Tx extends Attempt
     throw conflict();
   }
 
-  @Override
-  public Structures structures() {
-    long outer = viewLock.acquire();
-    try {
-      additions = additions == null ? new Additions(this) : additions;
-      return additions;
-    } finally {
-      viewLock.holder = outer;
-    }
-  }
 
-  /** Whether anything waits for {@link #finish}. */
-  boolean hasAdditions() {
-    return (additions != null && additions.areWaiting()) || tableHook.needsUpkeep();
-  }
 
-  /** Makes the changes that are no part of the body: additions, and the upkeep of tables. */
-  public void finish(Changes added) {
-    added.applyIn(this);
-    keepTables(false);
+  /** Makes the changes that are no part of the body: these, and what the hook derives. */
+  public void finish(LateWrites late) {
+    late.applyIn(this);
+    hook.finish();
     if (readSet.hasBranches() && !deferred.isActive() && !writes.isEmpty() && !wasInterrupted()) {
       change(
           () -> {
@@ -456,21 +414,14 @@ public sealed class Tx extends Attempt
     readSet.keep(id);
   }
 
-  /** No member may be written after this. */
-  void keepTables(boolean isUndo) {
-    protection.lift();
-    if (tableHook.finish(isUndo) instanceof Upkeep upkeep) {
-      upkeep.applyIn(this);
-    }
-  }
 
-  @Override
-  public void bypassUpkeep() {
-    tableHook.disable();
+  /** Does without the hook from now on, for code that makes its writes itself. */
+  public void bypassHook() {
+    hook.disable();
     protection.lift();
   }
 
-  @Override
+  /** How far the cluster's upgrade has come. Null in an offline edit. */
   public NodeStatus.@Nullable Releases releases() {
     checkOpen();
     if (releases == null) {
@@ -484,15 +435,6 @@ public sealed class Tx extends Attempt
     return releases;
   }
 
-  @Override
-  public TableReader tables() {
-    return new TableReader(
-        tableHook.membersAsOfNow(this),
-        this,
-        TableReader.Scanner.of(index -> new Tree(this, index)),
-        this::hasWritten,
-        tableHook.memberWrites());
-  }
 
   /** Whether a write that the view sees, and that is not committed, has deleted the object. */
   public static boolean hasUncommittedDeletion(View view, long id) {
@@ -508,6 +450,11 @@ public sealed class Tx extends Attempt
     }
   }
 
+  /** Its last write of an object. The caller holds the view's lock. */
+  public final @Nullable Write writeOf(long id) {
+    return writes.get(id);
+  }
+
   public final boolean hasWritten(long id) {
     return lock.call(() -> writes.ids().contains(id));
   }
@@ -517,7 +464,7 @@ public sealed class Tx extends Attempt
   }
 
   /** Reads the value beneath this transaction's own write. */
-  byte @Nullable [] replacedValue(long id) {
+  public byte @Nullable [] replacedValue(long id) {
     return lock.call(
             () -> {
               if (!deferred.isActive()) {
@@ -531,26 +478,22 @@ public sealed class Tx extends Attempt
   }
 
   /** Like {@link #replacedValue} for any object, and without reading it. */
-  byte @Nullable [] inspectValue(long id) {
+  protected byte @Nullable [] inspectValue(long id) {
     return deferred.find(id) instanceof Write write ? write.value() : committed.inspect(id);
   }
 
   /** Whether a write that it sees, and that has no commit number yet, is of this object. */
-  boolean hasUncommittedWrite(long id) {
+  protected boolean hasUncommittedWrite(long id) {
     return writes.ids().contains(id) || deferred.find(id) != null;
   }
 
   /** The objects whose values its body may have been given. */
-  PageMasks objectsSeen() {
+  protected PageMasks objectsSeen() {
     PageMasks seen = new PageMasks();
     seen.addAll(allReads());
     return seen;
   }
 
-  /** The additions to sums and sets that have not been made yet. They are then the caller's. */
-  public Changes takeAdditions() {
-    return additions != null && additions.areWaiting() ? additions.take() : new Changes();
-  }
 
   /**
    * Notes reads whose change ends the update instead of running it again. A later attempt does not
@@ -664,7 +607,7 @@ public sealed class Tx extends Attempt
   }
 
   @Override
-  void beforeShowingNumber() {
+  protected void beforeShowingNumber() {
     deferred.onNumberWanted();
     if (deferred.isActive()) {
       leaveDeferredValues();
@@ -749,7 +692,7 @@ public sealed class Tx extends Attempt
   }
 
   /** Lets later transactions create objects beside this one's, although it will not commit. */
-  void sharePages() {
+  protected void sharePages() {
     if (placement != null) {
       placement.end(true);
       placement = null;
@@ -757,7 +700,7 @@ public sealed class Tx extends Attempt
   }
 
   /** Points at an object without reading it. */
-  Cursor inspect(long id) {
+  protected Cursor inspect(long id) {
     locate(id, Need.EXISTENCE);
     return at;
   }
@@ -782,7 +725,7 @@ public sealed class Tx extends Attempt
   }
 
   /** What to throw from an attempt that has lost. */
-  KeelsonException lost() {
+  protected KeelsonException lost() {
     if (!isKnownStale() && wasInterrupted()) {
       return super.stuck();
     }
@@ -799,7 +742,7 @@ public sealed class Tx extends Attempt
   }
 
   @Override
-  void onFirstRead(long id) {
+  protected void onFirstRead(long id) {
     readSet.onFirstRead(id, at);
   }
 
@@ -844,13 +787,11 @@ public sealed class Tx extends Attempt
     return readSet.keepsVersions() && reserver == null;
   }
 
-  @Override
-  public TableDefinition definitionFor(long table, IndexSpec spec) {
+  /** Reads an object, so that a change which leaves one part of it alone need be no conflict. */
+  public final <T> T readInPart(
+      long id, Supplier<T> read, Function<T, Optional<PartialReads.Part>> partOf) {
     return lock.call(
-        () ->
-            readsInPart()
-                ? partialReads.indexes().readFor(this, table, hasRead(table), spec)
-                : TableDefinition.read(this, table));
+        () -> readsInPart() ? partialReads.read(id, hasRead(id), read, partOf) : read.get());
   }
 
   @Override
@@ -883,7 +824,7 @@ public sealed class Tx extends Attempt
   }
 
   @Override
-  boolean movesForHotObject(long id) {
+  protected boolean movesForHotObject(long id) {
     if (reserver != null && reserver.reservesAfterBody()) {
       return false;
     } else if (reserver == null || !reserver.reserveForHotRead(id)) {
@@ -946,25 +887,9 @@ public sealed class Tx extends Attempt
     at.pointAtUnnumbered(write.kind() == Write.Kind.DELETE ? null : write.value());
   }
 
-  private void readExisting(long id) {
-    if (isObject(id)) {
-      locate(id, Need.READ);
-      Write write = writes.get(id);
-      if (write == null ? at.exists() : write.kind() != Write.Kind.DELETE) {
-        return;
-      }
-    }
-    throw new NoSuchObjectException("Object " + id + " was deleted or never existed");
-  }
 
-  private long add(long id, byte[] value) {
-    writes.put(id, Write.Kind.PUT, value);
-    writes.created().add(id);
-    tableHook.onWrite(id, Replaced.ORDINARY, value);
-    return id;
-  }
 
-  void changeRoot(String name, @Nullable Long id) {
+  protected void changeRoot(String name, @Nullable Long id) {
     change(
         () -> {
           checkOpen();

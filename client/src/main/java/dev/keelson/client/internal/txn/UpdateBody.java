@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.index.Changes;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +18,14 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
   public T apply(Tx tx) {
     Kept<T> earlier = kept;
     if (earlier != null && earlier.effects.repeatIn(tx)) {
-      tx.finish(earlier.effects.additions());
       return earlier.value;
     }
     kept = null;
     T value = body.apply(tx);
     tx.checkIntact();
     // Asking whether a write needs upkeep reads a root, which must not count as the body's read.
-    if (tx.tableHook().mayNeedUpkeep() || tx.hasAdditions()) {
-      Changes additions = tx.takeAdditions();
+    if (tx.hook().mayHaveWork()) {
+      CommitHook.LateWrites additions = tx.hook().takeLateWrites();
       if (isWorthKeeping(tx)) {
         kept = new Kept<T>(value, BodyEffects.of(tx, additions));
       }

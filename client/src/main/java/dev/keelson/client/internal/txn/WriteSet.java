@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.ValueFormat;
+
 import dev.keelson.client.LimitExceededException;
-import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.table.Membership;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A transaction's writes, the last one for each object, within the limits. Guarded by the view's
  * lock.
  */
-final class WriteSet {
+public final class WriteSet {
   /** The value of a deletion. */
   static final byte[] NO_VALUE = {};
 
@@ -57,21 +57,21 @@ final class WriteSet {
     return !Limits.isBulk(bytes + 256L * byId.size());
   }
 
-  PageMasks ids() {
+  public PageMasks ids() {
     return ids;
   }
 
   /** The objects that did not exist before. Their writer adds them. */
-  PageMasks created() {
+  public PageMasks created() {
     return created;
   }
 
   /** The objects that must still exist at the commit, though they may not have been read. */
-  PageMasks overwritten() {
+  public PageMasks overwritten() {
     return overwritten;
   }
 
-  @Nullable Write get(long id) {
+  public @Nullable Write get(long id) {
     if (byId.isEmpty() || !ids.contains(id)) {
       return null;
     }
@@ -80,16 +80,18 @@ final class WriteSet {
   }
 
   /** Adds a write with a copy of the value, or else throws and changes nothing. */
-  void put(long id, Write.Kind kind, byte[] value) {
+  Write put(long id, Write.Kind kind, byte[] value) {
     checkSize(value);
-    putShared(id, kind, value.clone());
+    return putShared(id, kind, value.clone());
   }
 
   /** The same without a copy, for a value that nobody will change. */
-  void putShared(long id, Write.Kind kind, byte[] value) {
+  Write putShared(long id, Write.Kind kind, byte[] value) {
     encode(id);
     count(id, value.length);
-    byId.put(id, new Write(id, kind, value));
+    Write write = new Write(id, kind, value);
+    byId.put(id, write);
+    return write;
   }
 
   /** The bucket that was last given for this id, unless it has been read or replaced since. */
@@ -127,7 +129,7 @@ final class WriteSet {
     bytes = total;
   }
 
-  List<Write> inOrder() {
+  public List<Write> inOrder() {
     List.copyOf(buckets.keySet()).forEach(this::encode);
     List<Write> writes = new ArrayList<>(byId.values());
     writes.sort(Comparator.comparingLong(Write::id));
@@ -140,10 +142,10 @@ final class WriteSet {
   }
 
   /** See {@link dev.keelson.protocol.Request.Commit#wholes}. */
-  long[] wholes() {
+  long[] wholes(ValueFormat format) {
     Set<Long> roots = new TreeSet<>();
     for (Write write : byId.values()) {
-      long root = Membership.isInternal(write.value()) ? 0 : IndexNodes.rootOf(write.value());
+      long root = format.lockedWith(write.value());
       if (Ids.isValid(root) && !byId.containsKey(root)) {
         roots.add(root);
       }

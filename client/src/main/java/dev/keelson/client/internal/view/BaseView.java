@@ -7,7 +7,6 @@ import dev.keelson.client.internal.cache.CandidateNodes;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
-import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
@@ -76,6 +75,11 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   @Override
   public final CandidateNodes candidateNodes() {
     return cache.picture.indexes.candidates;
+  }
+
+  /** Whether it reads the cache alone, so that a prefetch does nothing. */
+  public boolean isOffline() {
+    return false;
   }
 
   /** Throws if the view has ended. */
@@ -174,12 +178,12 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     long own = committedVersion(id);
     if (at.length == Cursor.WITHHELD && !cache.ordinary.contains(id)) {
       locateWithheld(id);
-      if (!IndexNodes.isNodeOrSum(valueIfOfStructure())) {
+      if (!cache.format.canBranch(valueIfOfStructure())) {
         cache.ordinary.add(id);
       }
     }
-    List<Long> parts = StructureParts.listedByRoot(id, valueIfOfStructure());
-    return parts.isEmpty() ? own : Math.max(own, new StructureParts(parts).readFrom(this));
+    List<Long> parts = StructureParts.listedByRoot(cache.format, id, valueIfOfStructure());
+    return parts.isEmpty() ? own : Math.max(own, new StructureParts(cache.format, parts).readFrom(this));
   }
 
   /** Reads an object as it is committed. Only one that may be of a structure has its value. */
@@ -202,7 +206,7 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   }
 
   private byte @Nullable [] valueIfOfStructure() {
-    return IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
+    return cache.format.mayBePart(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
   }
 
   /** Reads the version of one stored object, without any parts, or of a bucket of roots. */

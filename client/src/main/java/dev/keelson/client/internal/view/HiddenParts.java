@@ -1,7 +1,8 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.ValueFormat;
+
 import dev.keelson.client.internal.cache.Cursor;
-import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -81,6 +82,7 @@ final class HiddenParts {
 
   /** Null for an ordinary object, whose value is fetched at most once. */
   private @Nullable List<Long> listedBy(BaseView view, long id) {
+    ValueFormat format = view.cache.format;
     boolean isOfStructure = children.containsKey(id) || wholes.containsKey(id);
     long outer = view.viewLock.acquire();
     try {
@@ -88,13 +90,13 @@ final class HiddenParts {
       Cursor at = view.at;
       if (at.length == Cursor.WITHHELD && !largeOrdinary.contains(id)) {
         view.locate(id, BaseView.Need.VALUE);
-        if (at.exists() && !IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length)) {
+        if (at.exists() && !format.mayBePart(at.bytes, at.offset, at.length)) {
           largeOrdinary.add(id);
         }
       }
       byte[] value =
-          IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
-      return isOfStructure || IndexNodes.isNodeOrSum(value) ? IndexNodes.children(value) : null;
+          format.mayBePart(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
+      return isOfStructure || format.canBranch(value) ? format.children(value) : null;
     } finally {
       view.viewLock.holder = outer;
     }

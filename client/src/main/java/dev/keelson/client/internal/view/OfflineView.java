@@ -35,6 +35,11 @@ public final class OfflineView extends BaseView {
   }
 
   @Override
+  public boolean isOffline() {
+    return true;
+  }
+
+  @Override
   public void locate(long id, Need need) {
     at.pointAt(copyOf(id, need));
   }

@@ -271,10 +271,6 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     session.announcePins();
   }
 
-  /** Whether it reads the cache alone, so that a prefetch does nothing. */
-  protected boolean isOffline() {
-    return false;
-  }
 
   /** What has been read, if this view keeps a record. */
   protected @Nullable PageMasks readSet() {

@@ -67,8 +67,9 @@ public class OverlayView extends BaseView {
     this.overlay = overlay;
   }
 
-  public BaseView below() {
-    return below;
+  @Override
+  public boolean isOffline() {
+    return below.isOffline();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.ValueFormat;
+
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -136,5 +138,9 @@ public record PastReads(
 
   private static SnapshotTooOldException tooOld(long commit) {
     return new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
+  }
+
+  ValueFormat format() {
+    return cache.format;
   }
 }

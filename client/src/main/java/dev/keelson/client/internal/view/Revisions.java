@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.ValueFormat;
+
 import dev.keelson.client.Commit;
 import dev.keelson.client.History.Revision;
 import dev.keelson.client.SnapshotTooOldException;
@@ -73,7 +75,8 @@ public final class Revisions {
   /** Is 0 for an ordinary object. */
   private long lastChangeOfParts(Copy root) {
     if (parts == null) {
-      parts = new StructureParts(StructureParts.listedByRoot(id, root.value()));
+      ValueFormat format = reads.format();
+      parts = new StructureParts(format, StructureParts.listedByRoot(format, id, root.value()));
     }
     parts.forgetAfter(through);
     return parts.read((ids, found) -> reads.forEachObject(through, ids, found));

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.session.Session;
@@ -40,7 +39,7 @@ public final class Scan {
         Request.Scan.LIVE_OBJECTS,
         stretch ->
             stretch.stream()
-                .filter(version -> !SealFormat.isOne(version.id(), version.bytes()))
+                .filter(version -> !cache.format.isHidden(version.id(), version.bytes()))
                 .forEach(version -> visitor.visit(version.id(), version.bytes())));
   }
 

@@ -1,8 +1,9 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.ValueFormat;
+
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.IndexNodes;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,18 +22,20 @@ public final class StructureParts {
     void read(long[] ids, BiConsumer<Long, Copy> found);
   }
 
+  private final ValueFormat format;
   private final Map<Long, Long> versions = new HashMap<>();
   private final Set<Long> unread = new LinkedHashSet<>();
 
   /** These objects and all under them. None has been read yet. */
-  public StructureParts(List<Long> ids) {
+  public StructureParts(ValueFormat format, List<Long> ids) {
+ this.format = format;
     ids.forEach(this::add);
   }
 
   /** The parts that a sum or the root of an index lists. None for any other value. */
-  static List<Long> listedByRoot(long id, byte @Nullable [] value) {
-    long root = value == null ? 0 : IndexNodes.rootOf(value);
-    return root == 0 || root == id ? IndexNodes.children(value) : List.of();
+  static List<Long> listedByRoot(ValueFormat format, long id, byte @Nullable [] value) {
+    long root = value == null ? 0 : format.rootOf(value);
+    return root == 0 || root == id ? format.children(value) : List.of();
   }
 
   /** Has the parts among these objects read again, and tells whether there are any. */
@@ -70,7 +73,7 @@ public final class StructureParts {
           level.stream().mapToLong(id -> id).toArray(),
           (id, copy) -> {
             versions.put(id, copy.number());
-            IndexNodes.children(copy.value()).forEach(this::add);
+            format.children(copy.value()).forEach(this::add);
           });
       level.forEach(unread::remove);
     }

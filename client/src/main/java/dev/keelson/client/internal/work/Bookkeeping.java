@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.txn.WriteGuard;

@@ -4,7 +4,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.client.internal.txn.Undo;
+import dev.keelson.client.internal.undo.Undo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.client.internal.format.TypedFormat;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ChangedIndexesTest {
   private static final int NODE_BYTES = 96_000;
 
-  private final Cache cache = new Cache(2 << 20);
+  private final Cache cache = new Cache(2 << 20, TypedFormat.INSTANCE, () -> false);
   private long lastPage;
 
   @Test
@@ -71,7 +73,7 @@ class ChangedIndexesTest {
   private long growRoot() {
     long root = nextId();
     long child = nextId();
-    byte[] branch = node("\1" + " ".repeat(1400) + "\144refs\201\330\47\33", child);
+    byte[] branch = node("\1\144keys\171\5\170" + " ".repeat(1400) + "\144refs\201\330\47\33", child);
     put(root, branch);
     cache.picture.indexes.onReplaced(
         root, Copy.of(1, true, node("\0", 0)), 1, Copy.of(2, true, branch));

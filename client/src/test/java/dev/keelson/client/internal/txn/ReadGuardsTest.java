@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.table.TableHook;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,7 +177,7 @@ class ReadGuardsTest extends ScriptedTest {
             client.fetcher,
             new Refiller(
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
-            Bookkeeping.GUARD,
+            Bookkeeping.GUARD, TableHook::new,
             1);
     var making =
         CompletableFuture.runAsync(

@@ -1,7 +1,7 @@
 package dev.keelson.objects.internal.cbor;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.util.Map;

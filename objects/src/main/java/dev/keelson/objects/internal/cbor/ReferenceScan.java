@@ -1,6 +1,6 @@
 package dev.keelson.objects.internal.cbor;
 
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import java.util.Arrays;
 import java.util.Set;
 

@@ -1,7 +1,7 @@
 package dev.keelson.objects.internal.codec;
 
 import dev.keelson.client.KeelsonException;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.Cbor;
 import dev.keelson.objects.internal.cbor.CborInput;

@@ -4,7 +4,7 @@ import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableCheck;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.BoxIndex;

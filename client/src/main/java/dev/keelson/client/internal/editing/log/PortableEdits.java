@@ -4,10 +4,10 @@ import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.ObjectSet;

@@ -8,7 +8,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.PortableRanges;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.view.BaseView;

@@ -5,7 +5,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.client.internal.index.IndexId;
-import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.ObjectSet;

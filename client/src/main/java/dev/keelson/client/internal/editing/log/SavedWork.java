@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;

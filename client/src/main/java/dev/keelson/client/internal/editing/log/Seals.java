@@ -2,7 +2,7 @@ package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;

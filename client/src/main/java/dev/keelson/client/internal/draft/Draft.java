@@ -1,4 +1,20 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.draft;
+
+import java.util.ArrayList;
+
+import java.util.List;
+
+import dev.keelson.client.internal.table.TableHook;
+
+
+
+
+import dev.keelson.client.internal.txn.Transactions;
+
+
+import dev.keelson.client.internal.txn.Tx;
+
+import dev.keelson.client.internal.txn.Runner;
 
 import dev.keelson.client.Creator;
 import dev.keelson.client.KeelsonException;
@@ -33,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * The transaction in which an edit's body runs. It sees the session's earlier edits, notes the
  * version of all else that it reads, and is never committed: its {@link Footprint} is kept.
  */
-public final class Draft extends Tx {
+public final class Draft extends Tx implements Structures.Holder, TableReader.Holder {
   /** In place of a read index: the draft reads what an offline view would. */
   public static final long OFFLINE = -1;
 
@@ -315,7 +331,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  void changeRoot(String name, @Nullable Long id) {
+  protected void changeRoot(String name, @Nullable Long id) {
     change(
         () -> {
           checkOpen();
@@ -325,28 +341,28 @@ public final class Draft extends Tx {
 
   /** The upkeep that the body's writes would need now. Empty if none does. */
   public Optional<Upkeep> upkeep() {
-    return tableHook().preview(this::nodeView);
+    return TableHook.of(this).preview(this::nodeView);
   }
 
   @Override
-  byte @Nullable [] replacedValue(long id) {
+  public byte @Nullable [] replacedValue(long id) {
     return host.unsaved(id) instanceof Unsaved unsaved
         ? new OverlayView(this, unused -> unsaved.state()).get(id)
         : super.replacedValue(id);
   }
 
   @Override
-  byte @Nullable [] inspectValue(long id) {
+  protected byte @Nullable [] inspectValue(long id) {
     return host.unsaved(id) != null ? replacedValue(id) : super.inspectValue(id);
   }
 
   @Override
-  boolean hasUncommittedWrite(long id) {
+  protected boolean hasUncommittedWrite(long id) {
     return super.hasUncommittedWrite(id) || host.unsaved(id) != null;
   }
 
   @Override
-  PageMasks objectsSeen() {
+  protected PageMasks objectsSeen() {
     PageMasks seen = super.objectsSeen();
     seen.addAll(readUnsaved);
     readApart.keySet().forEach(seen::add);
@@ -460,7 +476,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  void locateCommitted(long id, Need need) {
+  protected void locateCommitted(long id, Need need) {
     super.locateCommitted(id, need);
     onLocated(id, need);
   }
@@ -471,7 +487,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  void pointAtCommitted(long id, Need need, boolean first) {
+  protected void pointAtCommitted(long id, Need need, boolean first) {
     if (cached == null) {
       super.pointAtCommitted(id, need, first);
     } else {
@@ -481,7 +497,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  void beforeShowingNumber() {
+  protected void beforeShowingNumber() {
     super.beforeShowingNumber();
     if (cached != null) {
       moveTo(cached.commitNumber());
@@ -553,12 +569,31 @@ public final class Draft extends Tx {
     }
   }
 
-  ReadApart viewOf(Attempt nestedRead) {
-    return new ReadApart(nestedRead, host, () -> viewLock.isHeld() && readsCandidate);
+  /** If it cannot move to the present, it rests on what the last attempt there has read. */
+  @Override
+  protected <T extends @Nullable Object> T readNested(Function<View, T> body) {
+    checkOpen();
+    checkIntact();
+    if (!isOffline() && moveToPresent() && isConfirmed()) {
+      return new JoinedRead(this).<T>run(body);
+    }
+    List<ReadApart> attempts = new ArrayList<>();
+    try {
+      return shared.runner.<T>readApart(
+          cache,
+          attempt -> {
+            attempts.add(new ReadApart(attempt, host, () -> viewLock.isHeld() && readsCandidate));
+            return body.apply(attempts.getLast());
+          });
+    } finally {
+      if (!attempts.isEmpty()) {
+        dependOn(attempts.getLast());
+      }
+    }
   }
 
   /** What the draft has read already is checked from an earlier number. */
-  void dependOn(ReadApart read) {
+  private void dependOn(ReadApart read) {
     long number = read.attempt.snapshot();
     change(
         () -> {
@@ -609,7 +644,7 @@ public final class Draft extends Tx {
         passed.toSet(),
         Set.copyOf(restsOn),
         newestRead,
-        message);
+        message());
   }
 
   /** The edit is kept, so later transactions may create objects beside its own. */
@@ -618,7 +653,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  void onFirstRead(long id) {
+  protected void onFirstRead(long id) {
     super.onFirstRead(id);
     newestRead = Math.max(newestRead, at.number());
     if (readsNode) {
@@ -640,7 +675,7 @@ public final class Draft extends Tx {
 
   /** An edit has just asked for the present, so only a reservation moves it. */
   @Override
-  boolean movesForHotObject(long id) {
+  protected boolean movesForHotObject(long id) {
     return !readsNode && host.reserveForHotRead(id);
   }
 }

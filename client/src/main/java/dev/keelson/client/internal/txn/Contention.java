@@ -1,7 +1,8 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.View;
+
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.ObjectSet;
 import java.util.function.LongConsumer;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that it has read and the losses of its earlier attempts. The sets that it is given are guarded by
  * the view's lock.
  */
-final class IndexContention implements Contention {
+public final class Contention {
   /** Past this, no sums are spread and no leaves split, which could exceed the limits. */
   private static final int MOST_WRITES_TO_SPREAD = 1024;
 
@@ -29,7 +30,7 @@ final class IndexContention implements Contention {
    * @param warm objects that change often enough to be spread out, if not to be reserved
    * @param reserver null unless the transaction is an attempt of an update
    */
-  IndexContention(
+  Contention(
       PageMasks hotReads,
       ObjectSet warm,
       PageMasks written,
@@ -44,13 +45,21 @@ final class IndexContention implements Contention {
     this.onBranch = onBranch;
   }
 
-  @Override
+  /** Null unless the view is a transaction. */
+  public static @Nullable Contention of(View view) {
+    return view instanceof Tx tx ? tx.contention() : null;
+  }
+
+  /**
+   * Whether an object changes often, or an earlier attempt of this update has lost on it. Never
+   * true in a large transaction.
+   */
   public boolean isContested(long id) {
     return (isWarm(id) || (reserver != null && reserver.hasLostOn(id)))
         && written.size() < MOST_WRITES_TO_SPREAD;
   }
 
-  @Override
+  /** For a contested object, whether that is more than one meeting by chance. */
   public boolean isCrowded(long id) {
     return isWarm(id) || (reserver != null && reserver.hasLostTwice());
   }
@@ -59,12 +68,12 @@ final class IndexContention implements Contention {
     return hotReads.contains(id) || warm.contains(id);
   }
 
-  @Override
+  /** A number below the bound that other transactions are unlikely to get. */
   public int choose(int bound) {
     return Math.floorMod(reserver == null ? platform.randomLong() : reserver.choice(), bound);
   }
 
-  @Override
+  /** Is told of a branch that was read only to find a leaf. */
   public void onPassed(long branch) {
     onBranch.accept(branch);
   }

@@ -1,4 +1,7 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.draft;
+
+import dev.keelson.client.internal.txn.Attempt;
+
 
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Structures;

@@ -1,7 +1,5 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.table.MemberWrites;
-import dev.keelson.client.internal.table.Upkeep;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

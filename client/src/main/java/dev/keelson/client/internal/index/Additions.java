@@ -1,18 +1,15 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.index;
+
+import dev.keelson.client.internal.txn.Tx;
 
 import dev.keelson.client.KeelsonException;
-import dev.keelson.client.internal.index.Changes;
-import dev.keelson.client.internal.index.Entries;
-import dev.keelson.client.internal.index.IndexId;
-import dev.keelson.client.internal.index.StoredStructures;
-import dev.keelson.client.internal.index.Structures;
 import java.util.NavigableMap;
 
 /**
  * The structures of an ordinary transaction. Additions to sums and sets wait for the commit, so
- * that they are no part of what the body read: see {@link BodyEffects}.
+ * that they are no part of what the body read.
  */
-final class Additions implements Structures {
+public final class Additions implements Structures {
   private final Tx tx;
   private final StoredStructures stored;
   private Changes waiting = new Changes();
@@ -20,12 +17,12 @@ final class Additions implements Structures {
   /** Whether writing a set's additions has thrown, so that its tree may be half changed. */
   private boolean failed;
 
-  Additions(Tx tx) {
+  public Additions(Tx tx) {
     this.tx = tx;
     stored = new StoredStructures(tx);
   }
 
-  boolean areWaiting() {
+  public boolean areWaiting() {
     if (failed) {
       throw new KeelsonException(
           "A change to a set failed half-way, so this transaction cannot commit. Start again.");
@@ -34,7 +31,7 @@ final class Additions implements Structures {
   }
 
   /** Hands over what waits. */
-  Changes take() {
+  public Changes take() {
     Changes taken = waiting;
     waiting = new Changes();
     return taken;

@@ -1,4 +1,4 @@
-package dev.keelson.client.internal.cache;
+package dev.keelson.client.internal.format;
 
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;

@@ -1,7 +1,7 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.undo;
 
 import dev.keelson.client.History;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;

@@ -1,4 +1,4 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.draft;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;

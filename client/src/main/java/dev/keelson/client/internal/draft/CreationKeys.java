@@ -1,4 +1,4 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.draft;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;

@@ -1,19 +1,25 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.undo;
+
+import dev.keelson.client.internal.table.TableHook;
+
+
+import dev.keelson.client.internal.txn.Tx;
+
 
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.History;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableChanges;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.view.BaseView;
@@ -245,7 +251,7 @@ public final class Undo implements Function<Tx, Boolean> {
   /** Follows {@link #putBack}. No member of a table may be written afterwards. */
   public void keepTables(Tx tx) {
     try {
-      tx.keepTables(true);
+      TableHook.of(tx).finish(true);
     } catch (ConstraintException e) {
       throw refusal(e, e.members());
     } catch (NoSuchObjectException | IllegalArgumentException e) {

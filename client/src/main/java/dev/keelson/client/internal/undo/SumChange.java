@@ -1,8 +1,10 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.undo;
+
+import dev.keelson.client.internal.txn.Tx;
 
 import dev.keelson.client.History;
 import dev.keelson.client.UndoRefusedException;
-import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
