@@ -2,11 +2,11 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;

@@ -1,8 +1,8 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;

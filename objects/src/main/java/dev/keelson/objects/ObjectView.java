@@ -1,16 +1,15 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.internal.view.BaseView;
-
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.AlteredMember;

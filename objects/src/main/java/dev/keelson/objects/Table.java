@@ -1,9 +1,9 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.DuplicateKeyException;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.ForeignCbor;

@@ -3,8 +3,8 @@ package dev.keelson.cli.transfer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.objects.Document;

@@ -1,9 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.internal.table.TableHook;
-
-import dev.keelson.client.internal.format.TypedFormat;
-
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -29,6 +25,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cachefile.CacheFile;
 import dev.keelson.client.internal.editing.Editor;
 import dev.keelson.client.internal.editing.KeptSessions;
+import dev.keelson.client.internal.format.TypedFormat;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
@@ -36,6 +33,7 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.session.StackHeadroom;
 import dev.keelson.client.internal.table.Copier;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Checkouts;
@@ -108,11 +106,16 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     Duration timeout = options.timeout();
     timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
     session =
-        new Session(platform, options, new Cache(options.cacheBytes(), TypedFormat.INSTANCE, platform::forcesRarePath));
+        new Session(
+            platform,
+            options,
+            new Cache(options.cacheBytes(), TypedFormat.INSTANCE, platform::forcesRarePath));
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
     refiller = new Refiller(session, revalidator, this::awaitSaved);
-    transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, TableHook::new, timeoutNanos);
+    transactions =
+        new Transactions(
+            session, fetcher, refiller, Bookkeeping.GUARD, TableHook::new, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;

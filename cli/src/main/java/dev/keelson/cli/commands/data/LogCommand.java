@@ -1,7 +1,5 @@
 package dev.keelson.cli.commands.data;
 
-import dev.keelson.client.internal.format.TypedFormat;
-
 import static dev.keelson.cli.console.Printable.printable;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -17,6 +15,7 @@ import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.format.IndexNodes;
+import dev.keelson.client.internal.format.TypedFormat;
 import dev.keelson.client.internal.view.StructureParts;
 import dev.keelson.protocol.TakeOver;
 import java.time.Duration;

@@ -1,8 +1,6 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.client.internal.cache.ValueFormat.ListedTree;
-
-
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
@@ -210,7 +208,7 @@ public final class ChangedIndexes {
         List<ListedTree> stripes = cache.format.treesOf(now.value());
         stripesInUse.getOrDefault(before.id, Set.of()).stream()
             .filter(used -> !stripes.contains(used))
-.flatMap(used -> stripes.stream().filter(next -> next.purpose().equals(used.purpose())))
+            .flatMap(used -> stripes.stream().filter(next -> next.purpose().equals(used.purpose())))
             .forEach(next -> add(next.root(), ROOT_BYTES, 0, number, needed));
       }
     }

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.cache;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the cache, the views and transactions may ask about a value. A <i>composite</i>, such as

@@ -1,21 +1,5 @@
 package dev.keelson.client.internal.draft;
 
-import java.util.ArrayList;
-
-import java.util.List;
-
-import dev.keelson.client.internal.table.TableHook;
-
-
-
-
-import dev.keelson.client.internal.txn.Transactions;
-
-
-import dev.keelson.client.internal.txn.Tx;
-
-import dev.keelson.client.internal.txn.Runner;
-
 import dev.keelson.client.Creator;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
@@ -25,15 +9,21 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.Runner;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.NodeStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

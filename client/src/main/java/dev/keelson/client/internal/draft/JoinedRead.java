@@ -1,14 +1,13 @@
 package dev.keelson.client.internal.draft;
 
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.NestedRead;
 import dev.keelson.client.internal.view.NamedRoots;
 
-import dev.keelson.client.internal.table.TableReader;
-
-import dev.keelson.client.internal.index.Structures;
-
-import dev.keelson.client.internal.txn.NestedRead;
-
-/** A nested read in an edit. It reads indexes by entry and roots by name, as the edit itself does. */
+/**
+ * A nested read in an edit. It reads indexes by entry and roots by name, as the edit itself does.
+ */
 final class JoinedRead extends NestedRead implements Structures.Holder, TableReader.Holder {
   private final Draft.Sources committed;
 

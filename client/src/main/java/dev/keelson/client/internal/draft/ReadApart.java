@@ -1,11 +1,9 @@
 package dev.keelson.client.internal.draft;
 
-import dev.keelson.client.internal.txn.Attempt;
-
-
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OverlayView;

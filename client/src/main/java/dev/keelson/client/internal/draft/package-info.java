@@ -1,6 +1,4 @@
-/**
- * The transaction in which the body of a session's edit runs. It is never committed.
- */
+/** The transaction in which the body of a session's edit runs. It is never committed. */
 @NullMarked
 package dev.keelson.client.internal.draft;
 

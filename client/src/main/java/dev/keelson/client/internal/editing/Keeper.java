@@ -3,10 +3,10 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
-import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
 

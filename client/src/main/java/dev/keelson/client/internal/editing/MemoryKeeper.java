@@ -2,11 +2,11 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.session.Session;
-import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;

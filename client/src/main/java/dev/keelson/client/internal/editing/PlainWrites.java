@@ -2,10 +2,10 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
-import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,13 +1,12 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.table.TableHook;
-
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.QueryResult;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableQuery;
 import dev.keelson.client.internal.table.TableReader;

@@ -1,12 +1,11 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.table.TableForms;
-
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.txn.AddedReferences;
 import dev.keelson.client.internal.txn.Tx;
 
@@ -22,7 +21,8 @@ final class SavedReferences {
     if (StoredForms.ifInstalled().isEmpty()) {
       return;
     }
-    AddedReferences references = new AddedReferences(value -> TableForms.installed().references(value));
+    AddedReferences references =
+        new AddedReferences(value -> TableForms.installed().references(value));
     log.objects.ids().forEach(references::onWrite);
     log.structures
         .keys()

@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.table.TableHook;
-
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
@@ -13,6 +11,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.Arrays;
 import java.util.List;

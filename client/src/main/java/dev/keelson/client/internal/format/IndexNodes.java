@@ -1,18 +1,13 @@
 package dev.keelson.client.internal.format;
 
 import static dev.keelson.client.internal.format.TypedBytes.field;
-
-import static dev.keelson.client.internal.format.TypedBytes.hasType;
-
 import static dev.keelson.client.internal.format.TypedBytes.has;
-
+import static dev.keelson.client.internal.format.TypedBytes.hasType;
 import static dev.keelson.client.internal.format.TypedBytes.shortText;
 
-import org.jspecify.annotations.Nullable;
-
 import java.nio.charset.StandardCharsets;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises the stored nodes of the typed layer's indexes, and its sums. An undo must know them

@@ -1,13 +1,9 @@
 package dev.keelson.client.internal.format;
 
 import static dev.keelson.client.internal.format.TypedBytes.NONE;
-
 import static dev.keelson.client.internal.format.TypedBytes.afterHead;
-
-import static dev.keelson.client.internal.format.TypedBytes.isTyped;
-
 import static dev.keelson.client.internal.format.TypedBytes.has;
-
+import static dev.keelson.client.internal.format.TypedBytes.isTyped;
 import static dev.keelson.client.internal.format.TypedBytes.shortText;
 
 import org.jspecify.annotations.Nullable;
@@ -51,8 +47,6 @@ public final class Membership {
     return markOf(value) instanceof Mark mark ? mark.table : 0;
   }
 
-
-
   public static @Nullable Mark markOf(byte @Nullable [] value) {
     return value == null ? null : markOf(value, 0, value.length);
   }
@@ -66,13 +60,11 @@ public final class Membership {
     return TypedBytes.hasType(value, DEFINITION_TYPE);
   }
 
-
   /** Whether a write of this value, or over it, needs the upkeep of indexes. */
   public static boolean concernsTables(byte[] bytes, int from, int to) {
     return isTyped(bytes, from, to)
         && (isInternal(bytes, from, to) || markOf(bytes, from, to) != null);
   }
-
 
   private static boolean isInternal(byte[] bytes, int from, int to) {
     int type = from + TypedBytes.TYPE_AT;
@@ -96,11 +88,8 @@ public final class Membership {
       return new Mark(0, fields, list + NO_TABLE.length);
     }
     int id = list + ONE_REFERENCE.length;
-    int end = has(bytes, list, to, ONE_REFERENCE) ? afterHead(bytes, id, to, TypedBytes.UNSIGNED) : NONE;
+    int end =
+        has(bytes, list, to, ONE_REFERENCE) ? afterHead(bytes, id, to, TypedBytes.UNSIGNED) : NONE;
     return end == NONE ? null : new Mark(TypedBytes.number(bytes, id, end), fields, end);
   }
-
-
-
-
 }

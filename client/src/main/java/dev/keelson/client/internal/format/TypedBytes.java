@@ -1,16 +1,11 @@
 package dev.keelson.client.internal.format;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.keelson.protocol.Ids;
-
 import java.nio.charset.StandardCharsets;
-
-import java.util.Arrays;
-
 import java.util.ArrayList;
-
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds its way in the CBOR of a typed object, which is a tag and then an array of its format, its
@@ -93,7 +88,9 @@ public final class TypedBytes {
     int untagged = Math.max(array, afterHead(value, array, value.length, TAG));
     List<Integer> items = new ArrayList<>();
     int at = afterHead(value, untagged, value.length, ARRAY);
-    for (long left = count(value, untagged, at); left > 0 && isItem(value, at, value.length); left--) {
+    for (long left = count(value, untagged, at);
+        left > 0 && isItem(value, at, value.length);
+        left--) {
       items.add(at);
       at = skip(value, at, value.length);
     }

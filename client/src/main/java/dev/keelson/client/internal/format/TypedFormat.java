@@ -1,22 +1,15 @@
 package dev.keelson.client.internal.format;
 
 import static dev.keelson.client.internal.format.TypedBytes.field;
-
 import static dev.keelson.client.internal.format.TypedBytes.items;
-
 import static dev.keelson.client.internal.format.TypedBytes.shortText;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.keelson.client.internal.cache.ValueFormat;
-
 import java.nio.ByteBuffer;
-
-import java.util.Arrays;
-
 import java.util.ArrayList;
-
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The typed layer's indexes, sets, sums and tables, as far as the layers beneath it ask. */
 public enum TypedFormat implements ValueFormat {
@@ -101,6 +94,7 @@ public enum TypedFormat implements ValueFormat {
 
   private static ByteBuffer copyOfItem(byte[] value, int at) {
     int end = TypedBytes.skip(value, at, value.length);
-    return ByteBuffer.wrap(end == TypedBytes.NONE ? new byte[0] : Arrays.copyOfRange(value, at, end));
+    return ByteBuffer.wrap(
+        end == TypedBytes.NONE ? new byte[0] : Arrays.copyOfRange(value, at, end));
   }
 }

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.index;
 
-import dev.keelson.client.internal.txn.Tx;
-
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.txn.Tx;
 import java.util.NavigableMap;
 
 /**

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.index;
 
-import dev.keelson.client.internal.txn.CommitHook;
-
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.txn.CommitHook;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,7 +14,8 @@ import java.util.stream.LongStream;
  * @param entries by index, each key's new id or {@link Entry#NONE}
  * @param sums by the id of a sum, the amount to add
  */
-public record Changes(Map<IndexId, NavigableMap<Object, Long>> entries, Map<Long, Long> sums) implements CommitHook.LateWrites {
+public record Changes(Map<IndexId, NavigableMap<Object, Long>> entries, Map<Long, Long> sums)
+    implements CommitHook.LateWrites {
   public Changes() {
     this(new LinkedHashMap<>(), new LinkedHashMap<>());
   }

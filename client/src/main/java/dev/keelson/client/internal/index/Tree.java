@@ -1,10 +1,9 @@
 package dev.keelson.client.internal.index;
 
-import dev.keelson.client.internal.txn.Contention;
-
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.txn.Contention;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

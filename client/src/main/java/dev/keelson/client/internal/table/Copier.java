@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -12,6 +10,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;

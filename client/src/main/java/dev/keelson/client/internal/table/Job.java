@@ -1,12 +1,11 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.view.BaseView;
-
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.view.BaseView;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

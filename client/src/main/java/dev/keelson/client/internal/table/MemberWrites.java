@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.table;
 
 import dev.keelson.client.internal.format.Membership;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,9 +1,8 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;

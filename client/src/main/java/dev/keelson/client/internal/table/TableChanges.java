@@ -1,11 +1,10 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.Node;

@@ -1,11 +1,10 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;

@@ -1,12 +1,11 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.Creator;
 import dev.keelson.client.Database;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.txn.Tx;
-
 import dev.keelson.client.View;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;

@@ -1,23 +1,13 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.index.Tree;
-
-import dev.keelson.client.internal.index.Structures;
-
-import dev.keelson.client.internal.index.Changes;
-
-import dev.keelson.client.internal.index.Additions;
-
-import dev.keelson.client.internal.txn.CommitHook;
-
-import dev.keelson.client.internal.txn.Tx;
-
-
-
-
-
 import dev.keelson.client.View;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.Additions;
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.txn.CommitHook;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.Objects;
@@ -28,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Is told of every write of a transaction, whichever layer or tool makes it, and works out the
- * {@link Upkeep} that tables need for them. It also keeps the {@link Additions} to sums and sets. Guarded by the view's lock, which the public methods
- * and what they return take themselves.
+ * {@link Upkeep} that tables need for them. It also keeps the {@link Additions} to sums and sets.
+ * Guarded by the view's lock, which the public methods and what they return take themselves.
  */
 public final class TableHook implements CommitHook, Structures.Holder {
   private final Tx tx;

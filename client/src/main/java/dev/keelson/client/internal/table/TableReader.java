@@ -1,17 +1,10 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.txn.Tx;
-
-import dev.keelson.client.internal.txn.PartialReads;
-
-import dev.keelson.client.internal.txn.Attempt;
-
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.CandidateNodes;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -20,6 +13,9 @@ import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.PartialReads;
+import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -102,7 +98,6 @@ public record TableReader(
   public interface Holder {
     TableReader tables();
   }
-
 
   public static TableReader of(View view) {
     if (view instanceof Holder holder) {

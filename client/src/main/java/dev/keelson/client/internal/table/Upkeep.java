@@ -1,18 +1,16 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.txn.Tx;
-
-import dev.keelson.client.internal.format.Membership;
-
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

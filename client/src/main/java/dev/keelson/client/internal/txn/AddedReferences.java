@@ -1,12 +1,10 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Function;
-
-
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Where a transaction's typed writes may have added references. They are checked together, at its
@@ -34,8 +32,7 @@ public final class AddedReferences {
 
   /** One target that has never existed, if there is any. An offline edit cannot tell. */
   public OptionalLong findMissing(Tx tx) {
-    return (holders.pageCount() == 0 && targets.pageCount() == 0)
-            || tx.isOffline()
+    return (holders.pageCount() == 0 && targets.pageCount() == 0) || tx.isOffline()
         ? OptionalLong.empty()
         : ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet());
   }

@@ -284,7 +284,6 @@ public class Attempt extends OnlineView {
     return reads.toSet();
   }
 
-
   /** Notes that a query went through all it could find, so that its reads are too many to watch. */
   public final void onFullScan() {
     hasScannedFully = true;

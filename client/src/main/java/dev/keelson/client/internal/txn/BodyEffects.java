@@ -6,8 +6,9 @@ import dev.keelson.protocol.Write;
 import java.util.List;
 
 /**
- * What a transaction read and wrote before its {@link CommitHook} added to that. If only the additions lose to
- * another commit, a later attempt repeats this and makes them anew, without the body.
+ * What a transaction read and wrote before its {@link CommitHook} added to that. If only the
+ * additions lose to another commit, a later attempt repeats this and makes them anew, without the
+ * body.
  */
 record BodyEffects(
     long snapshot,
@@ -28,8 +29,8 @@ record BodyEffects(
   }
 
   /**
-   * Reads and writes the same in a new attempt, and finishes that. If anything that was read has changed, it writes
-   * nothing and returns false.
+   * Reads and writes the same in a new attempt, and finishes that. If anything that was read has
+   * changed, it writes nothing and returns false.
    */
   boolean repeatIn(Tx tx) {
     long outer = tx.viewLock.acquire();

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.protocol.Write;
-
 import dev.keelson.client.Transaction;
+import dev.keelson.protocol.Write;
 
 /**
  * What a layer above adds to one transaction: writes that wait for the end of the body, such as
@@ -38,7 +37,9 @@ public interface CommitHook {
   /** Hands over the writes that wait. */
   LateWrites takeLateWrites();
 
-  /** Makes the writes that follow from all the others, and is then {@linkplain #disable disabled}. */
+  /**
+   * Makes the writes that follow from all the others, and is then {@linkplain #disable disabled}.
+   */
   void finish();
 
   /** Forgets what follows from the writes so far, and ignores later ones. */

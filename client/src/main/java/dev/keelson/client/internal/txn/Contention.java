@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
-
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.ObjectSet;

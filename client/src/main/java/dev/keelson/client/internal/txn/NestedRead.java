@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-
 import dev.keelson.client.View;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.function.Function;
@@ -24,7 +23,6 @@ public class NestedRead extends OverlayView {
     super(run, id -> null);
     this.run = run;
   }
-
 
   public final <T extends @Nullable Object> T run(Function<View, T> body) {
     try {
@@ -87,5 +85,4 @@ public class NestedRead extends OverlayView {
       viewLock.holder = outer;
     }
   }
-
 }

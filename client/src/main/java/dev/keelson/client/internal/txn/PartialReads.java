@@ -1,26 +1,19 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Supplier;
-
-import java.util.function.Function;
-
-import java.util.Optional;
-
-import java.util.HashSet;
-
-import java.util.HashMap;
-
-import java.util.Set;
-
-import java.util.Map;
-
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +101,9 @@ public final class PartialReads {
     for (Version newer : changed) {
       if (!BaseView.isObject(newer.id())) {
         buckets.add(newer);
-      } else if (!(later.apply(newer.id()) instanceof byte[] value && Objects.requireNonNull(parts).getOrDefault(newer.id(), Set.of()).stream().allMatch(part -> part.isIn(value)))) {
+      } else if (!(later.apply(newer.id()) instanceof byte[] value
+          && Objects.requireNonNull(parts).getOrDefault(newer.id(), Set.of()).stream()
+              .allMatch(part -> part.isIn(value)))) {
         return false;
       }
     }

@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Function;
-
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -13,6 +11,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -32,7 +31,7 @@ final class ReferenceCheck {
   private final PageMasks unknown = new PageMasks();
 
   private ReferenceCheck(Tx tx, Function<byte[], long[]> references) {
- this.references = references;
+    this.references = references;
     this.tx = tx;
   }
 
@@ -42,7 +41,8 @@ final class ReferenceCheck {
    * @param holders written objects, whose values are searched for references
    * @param targets further references, from entries and roots
    */
-  static OptionalLong findMissing(Tx tx, Function<byte[], long[]> references, ObjectSet holders, ObjectSet targets) {
+  static OptionalLong findMissing(
+      Tx tx, Function<byte[], long[]> references, ObjectSet holders, ObjectSet targets) {
     ReferenceCheck check = new ReferenceCheck(tx, references);
     tx.change(
         () -> {
@@ -190,5 +190,4 @@ final class ReferenceCheck {
           return true;
         });
   }
-
 }

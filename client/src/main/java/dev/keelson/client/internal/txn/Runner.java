@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-
-
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;

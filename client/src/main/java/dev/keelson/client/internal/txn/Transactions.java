@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Function;
-
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
@@ -11,6 +9,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */
@@ -32,7 +31,12 @@ public final class Transactions {
   private @Nullable AllocatedPages space;
 
   public Transactions(
-      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, Function<Tx, CommitHook> hooks, long timeoutNanos) {
+      Session session,
+      Fetcher fetcher,
+      Refiller refiller,
+      WriteGuard guard,
+      Function<Tx, CommitHook> hooks,
+      long timeoutNanos) {
     this.hooks = hooks;
     this.guard = guard;
     this.session = session;

@@ -1,12 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Function;
-
-import dev.keelson.client.internal.txn.CommitHook.LateWrites;
-
-
-
-
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -23,8 +16,8 @@ import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.txn.CommitHook.LateWrites;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
@@ -42,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -332,7 +326,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     protection.lift();
   }
 
-
   @Override
   public void setMessage(String text) {
     if (text.length() > Limits.MESSAGE_CHARS) {
@@ -391,8 +384,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     throw conflict();
   }
 
-
-
   /** Makes the changes that are no part of the body: these, and what the hook derives. */
   public void finish(LateWrites late) {
     late.applyIn(this);
@@ -414,7 +405,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     readSet.keep(id);
   }
 
-
   /** Does without the hook from now on, for code that makes its writes itself. */
   public void bypassHook() {
     hook.disable();
@@ -434,7 +424,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     }
     return releases;
   }
-
 
   /** Whether a write that the view sees, and that is not committed, has deleted the object. */
   public static boolean hasUncommittedDeletion(View view, long id) {
@@ -493,7 +482,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     seen.addAll(allReads());
     return seen;
   }
-
 
   /**
    * Notes reads whose change ends the update instead of running it again. A later attempt does not
@@ -886,8 +874,6 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   private void pointAt(Write write) {
     at.pointAtUnnumbered(write.kind() == Write.Kind.DELETE ? null : write.value());
   }
-
-
 
   protected void changeRoot(String name, @Nullable Long id) {
     change(

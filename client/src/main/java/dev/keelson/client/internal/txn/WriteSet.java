@@ -1,9 +1,8 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.ValueFormat;
-
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;

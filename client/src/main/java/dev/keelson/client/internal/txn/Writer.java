@@ -1,11 +1,8 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.txn.CommitHook.Replaced;
-
-import dev.keelson.client.internal.cache.Cursor;
-
-
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.txn.CommitHook.Replaced;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.BaseView.Need;
 import dev.keelson.protocol.Write;
@@ -105,7 +102,8 @@ public final class Writer {
           } else if (!Arrays.equals(view.get(id), value)) {
             Replaced replaced = replacedAtCursor(false);
             Write.Kind kind = value == null ? Write.Kind.DELETE : Write.Kind.PUT;
-hook.onWrite(writes.putShared(id, kind, value == null ? WriteSet.NO_VALUE : value), replaced);
+            hook.onWrite(
+                writes.putShared(id, kind, value == null ? WriteSet.NO_VALUE : value), replaced);
           }
         });
   }

@@ -1,13 +1,12 @@
 package dev.keelson.client.internal.undo;
 
-import dev.keelson.client.internal.txn.Tx;
-
 import dev.keelson.client.History;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
+import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,17 +1,12 @@
 package dev.keelson.client.internal.undo;
 
-import dev.keelson.client.internal.table.TableHook;
-
-
-import dev.keelson.client.internal.txn.Tx;
-
-
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.History;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
-import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.format.IndexNodes;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.EntryDifference;
@@ -19,9 +14,10 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableChanges;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.table.UndoCommits;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import java.security.MessageDigest;

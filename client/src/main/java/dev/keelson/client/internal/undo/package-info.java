@@ -1,6 +1,4 @@
-/**
- * Reverses a commit: objects by value, indexes by entry, sums by amount and roots by name.
- */
+/** Reverses a commit: objects by value, indexes by entry, sums by amount and roots by name. */
 @NullMarked
 package dev.keelson.client.internal.undo;
 

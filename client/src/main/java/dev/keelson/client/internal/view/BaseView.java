@@ -183,7 +183,9 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
       }
     }
     List<Long> parts = StructureParts.listedByRoot(cache.format, id, valueIfOfStructure());
-    return parts.isEmpty() ? own : Math.max(own, new StructureParts(cache.format, parts).readFrom(this));
+    return parts.isEmpty()
+        ? own
+        : Math.max(own, new StructureParts(cache.format, parts).readFrom(this));
   }
 
   /** Reads an object as it is committed. Only one that may be of a structure has its value. */

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.ValueFormat;
-
 import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -94,8 +93,7 @@ final class HiddenParts {
           largeOrdinary.add(id);
         }
       }
-      byte[] value =
-          format.mayBePart(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
+      byte[] value = format.mayBePart(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
       return isOfStructure || format.canBranch(value) ? format.children(value) : null;
     } finally {
       view.viewLock.holder = outer;

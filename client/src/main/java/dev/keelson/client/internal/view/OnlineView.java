@@ -271,7 +271,6 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     session.announcePins();
   }
 
-
   /** What has been read, if this view keeps a record. */
   protected @Nullable PageMasks readSet() {
     return null;

@@ -1,10 +1,9 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.ValueFormat;
-
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;

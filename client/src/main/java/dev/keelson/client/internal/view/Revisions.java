@@ -1,11 +1,10 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.ValueFormat;
-
 import dev.keelson.client.Commit;
 import dev.keelson.client.History.Revision;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;

@@ -1,9 +1,8 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.ValueFormat;
-
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.ValueFormat;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +27,7 @@ public final class StructureParts {
 
   /** These objects and all under them. None has been read yet. */
   public StructureParts(ValueFormat format, List<Long> ids) {
- this.format = format;
+    this.format = format;
     ids.forEach(this::add);
   }
 

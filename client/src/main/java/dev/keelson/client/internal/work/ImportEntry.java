@@ -1,9 +1,8 @@
 package dev.keelson.client.internal.work;
 
-import dev.keelson.client.internal.format.TypedBytes;
-
 import static dev.keelson.client.internal.format.TypedBytes.shortText;
 
+import dev.keelson.client.internal.format.TypedBytes;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import java.util.List;
 

@@ -1,9 +1,8 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.client.internal.format.TypedFormat;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.internal.format.TypedFormat;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.nio.ByteBuffer;
@@ -73,7 +72,8 @@ class ChangedIndexesTest {
   private long growRoot() {
     long root = nextId();
     long child = nextId();
-    byte[] branch = node("\1\144keys\171\5\170" + " ".repeat(1400) + "\144refs\201\330\47\33", child);
+    byte[] branch =
+        node("\1\144keys\171\5\170" + " ".repeat(1400) + "\144refs\201\330\47\33", child);
     put(root, branch);
     cache.picture.indexes.onReplaced(
         root, Copy.of(1, true, node("\0", 0)), 1, Copy.of(2, true, branch));

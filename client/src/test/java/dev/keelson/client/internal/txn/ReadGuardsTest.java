@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.table.TableHook;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,7 @@ import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.work.Bookkeeping;
@@ -177,7 +176,8 @@ class ReadGuardsTest extends ScriptedTest {
             client.fetcher,
             new Refiller(
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
-            Bookkeeping.GUARD, TableHook::new,
+            Bookkeeping.GUARD,
+            TableHook::new,
             1);
     var making =
         CompletableFuture.runAsync(

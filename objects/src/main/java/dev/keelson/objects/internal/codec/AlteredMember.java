@@ -1,7 +1,7 @@
 package dev.keelson.objects.internal.codec;
 
-import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.objects.internal.cbor.CborInput;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.keelson.objects.internal.structures;
 
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.Cbor;

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
-import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.client.internal.work.Step;
 import java.util.Comparator;

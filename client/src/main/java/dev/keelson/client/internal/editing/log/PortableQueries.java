@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
@@ -8,7 +9,6 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.PortableRanges;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.view.BaseView;

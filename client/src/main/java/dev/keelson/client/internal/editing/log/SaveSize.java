@@ -2,8 +2,8 @@ package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;

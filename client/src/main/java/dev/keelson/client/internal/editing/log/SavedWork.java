@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
-import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;

@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
-import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.draft.Footprint;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.editing.log;
 
-import dev.keelson.client.internal.table.MemberWrites;
-import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.draft.Draft;
+import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.table.MemberWrites;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.client.internal.work.Step;
