@@ -6,6 +6,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;

@@ -4,6 +4,7 @@ import dev.keelson.client.ConstraintException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
@@ -136,5 +137,9 @@ public record PastReads(
 
   private static SnapshotTooOldException tooOld(long commit) {
     return new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
+  }
+
+  ValueFormat format() {
+    return cache.format;
   }
 }
