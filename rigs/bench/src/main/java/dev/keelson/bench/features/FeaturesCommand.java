@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "features",
     description =
-        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export, backups, restores, rebuilds and following commits.")
+        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export, backups, restores, rebuilds, following commits and reconnecting.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
@@ -34,6 +34,7 @@ public final class FeaturesCommand implements Callable<Integer> {
     RESTORE(1_000, 2_000_000),
     REBUILD(1_000, 5_000_000),
     FOLLOW(1_000, 200_000),
+    RECONNECT(10, 300),
     /** Last, since its 3,000 writers can time out on a small machine, which ends the run. */
     TABLE(1_000, 3_000_000);
 
@@ -71,7 +72,7 @@ public final class FeaturesCommand implements Callable<Integer> {
   private void run(Feature feature, int size) throws Exception {
     System.out.printf("%s, size %,d%n", feature.name().toLowerCase(Locale.ROOT), size);
     Path folder = Files.createTempDirectory("keelson-features");
-    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(nodes));
+    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(nodes).withTls(feature == Feature.RECONNECT));
     Thread onInterrupt = new Thread(() -> delete(cluster, folder));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {
@@ -91,6 +92,7 @@ public final class FeaturesCommand implements Callable<Integer> {
         case TRANSFER -> TransferTimings.run(trial, true);
         case REBUILD -> RebuildTimings.run(trial, cluster);
         case FOLLOW -> FollowTimings.run(trial);
+        case RECONNECT -> ReconnectTimings.run(trial, cluster);
         case RESTORE -> RestoreTimings.run(trial, cluster);
         case BACKUP -> BackupTimings.run(trial, nodes);
       }
