@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import dev.keelson.client.Transaction;
+import java.util.stream.LongStream;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -97,17 +99,7 @@ final class ChoiceOfGatewayTest {
   @Test
   void theGatewaysOfALargeClusterGetTheFeedFromTheLeaderAndRelayNone() {
     startReading(40);
-    Set<Integer> relayed = new TreeSet<>();
-    scene.cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            if (message instanceof PeerMessage.Relay) {
-              relayed.add(to);
-            }
-            return true;
-          }
-        });
+    Set<Integer> relayed = receiversOf(PeerMessage.Relay.class);
 
     scene.world.run(SECONDS);
 
@@ -136,6 +128,43 @@ final class ChoiceOfGatewayTest {
     pauseOften(slow.program(), 10 * SECONDS);
 
     scene.await("its verdict", () -> slow.measure("times_slow") > 0);
+  }
+
+  @Test
+  void onlyTheGatewaysOfALargeClusterAreSentTheWritesToABusyPage() {
+    startReading(30);
+    long[] parts = users.getFirst().call(db -> db.update(ChoiceOfGatewayTest::createPage));
+    Set<Integer> previewed = receiversOf(PeerMessage.Preview.class);
+
+    for (int round = 0; round < 20; round++) {
+      int first = round % 5 * 12;
+      users.getFirst().call(db -> db.write(tx -> LongStream.of(parts).skip(first).limit(12).forEach(id -> tx.put(id, tx.get(id)))));
+      users.forEach(user -> user.start(db -> db.read(view -> view.getMany(parts))));
+      scene.world.run(120 * MILLIS);
+    }
+
+    previewed.remove(scene.leader().id());
+    assertThat(previewed).isNotEmpty().isSubsetOf(gateways().stream().map(Machine::id).toList());
+  }
+
+  private static long[] createPage(Transaction tx) {
+    long first = tx.createApart(new byte[200]);
+    return LongStream.range(0, 60).map(i -> i == 0 ? first : tx.create(new byte[200], first)).toArray();
+  }
+
+  private Set<Integer> receiversOf(Class<? extends PeerMessage> kind) {
+    Set<Integer> receivers = new TreeSet<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (kind.isInstance(message)) {
+              receivers.add(to);
+            }
+            return true;
+          }
+        });
+    return receivers;
   }
 
   /** As long steps or a collector would. */

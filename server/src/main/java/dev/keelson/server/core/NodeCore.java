@@ -444,11 +444,13 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public Optional<String> addressIfAlone() {
+    if (!raft.voters().equals(List.of(context.node()))) {
+      return Optional.empty();
+    }
     return raft.unapplied()
         .flatMap(Feed::topologiesIn)
         .reduce(feed.ledger().topology(), (_, later) -> later)
         .node(context.node())
-        .filter(node -> raft.voters().equals(List.of(node.id())))
         .map(Topology.Node::address);
   }
 

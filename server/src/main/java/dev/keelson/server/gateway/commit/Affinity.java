@@ -96,6 +96,11 @@ public final class Affinity {
     return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
   }
 
+  /** Whether that node is meant to. Most nodes of a large cluster have none. */
+  public boolean hasWorkstations(int node) {
+    return roster.isEmpty() || roster.contains(node) || node == log.leader();
+  }
+
   /** The sessions that need a home, as lately measured. */
   public List<WriterLoad> loads() {
     if (measuring.isDue(context.now())) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import java.util.function.IntPredicate;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.LedgerView;
@@ -32,6 +33,7 @@ public final class CommitRoute {
   private final LedgerView feed;
   private final LongPredicate isHot;
   private final LongToIntFunction busyRate;
+  private final IntPredicate hasWorkstations;
   private final WritesUnderWay logged = new WritesUnderWay();
   private long stageUntilMicros = Long.MIN_VALUE;
 
@@ -39,7 +41,8 @@ public final class CommitRoute {
   private long previewsPaidMicros = Long.MIN_VALUE;
 
   public CommitRoute(
-      AgentContext context, LedgerView feed, LongPredicate isHot, LongToIntFunction busyRate) {
+      AgentContext context, LedgerView feed, LongPredicate isHot, LongToIntFunction busyRate, IntPredicate hasWorkstations) {
+    this.hasWorkstations = hasWorkstations;
     this.busyRate = busyRate;
     this.context = context;
     this.feed = feed;
@@ -59,7 +62,7 @@ public final class CommitRoute {
         || busiestRate(writes) >= CONTENDED_COMMITS_A_SECOND;
   }
 
-  /** Sends a staged commit's writes to the other nodes too, if all gateways will want them. */
+  /** Sends a staged commit's writes to the other gateways too, if all will want them. */
   void preview(long key, List<Write> writes, long weight) {
     long now = context.now();
     if (weight > context.tuning().loggedWriteBytes()
@@ -69,7 +72,7 @@ public final class CommitRoute {
     }
     Topology topology = feed.ledger().topology();
     for (Topology.Node node : topology.nodes()) {
-      if (!writes.stream().allMatch(write -> topology.places(Ids.shard(write.id()), node.id()))) {
+      if (hasWorkstations.test(node.id()) && !writes.stream().allMatch(write -> topology.places(Ids.shard(write.id()), node.id()))) {
         context.send(node.id(), new PeerMessage.Preview(key, writes));
         previewsPaidMicros =
             Math.max(previewsPaidMicros, now) + weight * 1_000_000 / PREVIEW_BYTES_A_SECOND;
