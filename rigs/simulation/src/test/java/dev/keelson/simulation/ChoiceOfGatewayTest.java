@@ -1,11 +1,10 @@
 package dev.keelson.simulation;
 
-import dev.keelson.client.Transaction;
-import java.util.stream.LongStream;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Transaction;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,7 +138,16 @@ final class ChoiceOfGatewayTest {
 
     for (int round = 0; round < 20; round++) {
       int first = round % 5 * 12;
-      users.getFirst().call(db -> db.write(tx -> LongStream.of(parts).skip(first).limit(12).forEach(id -> tx.put(id, tx.get(id)))));
+      users
+          .getFirst()
+          .call(
+              db ->
+                  db.write(
+                      tx ->
+                          LongStream.of(parts)
+                              .skip(first)
+                              .limit(12)
+                              .forEach(id -> tx.put(id, tx.get(id)))));
       users.forEach(user -> user.start(db -> db.read(view -> view.getMany(parts))));
       scene.world.run(120 * MILLIS);
     }
@@ -149,7 +158,9 @@ final class ChoiceOfGatewayTest {
 
   private static long[] createPage(Transaction tx) {
     long first = tx.createApart(new byte[200]);
-    return LongStream.range(0, 60).map(i -> i == 0 ? first : tx.create(new byte[200], first)).toArray();
+    return LongStream.range(0, 60)
+        .map(i -> i == 0 ? first : tx.create(new byte[200], first))
+        .toArray();
   }
 
   private Set<Integer> receiversOf(Class<? extends PeerMessage> kind) {

@@ -121,7 +121,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             core,
             feed,
             affinity,
-            new CommitRoute(context, feed, hot::isHot, this::sharedBusyRate, affinity::hasWorkstations));
+            new CommitRoute(
+                context, feed, hot::isHot, this::sharedBusyRate, affinity::hasWorkstations));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions, ticker);
     this.heartbeats = new Heartbeats(context, feed, forwarder);

@@ -72,7 +72,9 @@ public final class FeaturesCommand implements Callable<Integer> {
   private void run(Feature feature, int size) throws Exception {
     System.out.printf("%s, size %,d%n", feature.name().toLowerCase(Locale.ROOT), size);
     Path folder = Files.createTempDirectory("keelson-features");
-    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(nodes).withTls(feature == Feature.RECONNECT));
+    LocalCluster cluster =
+        LocalCluster.create(
+            folder, LocalCluster.Spec.of(nodes).withTls(feature == Feature.RECONNECT));
     Thread onInterrupt = new Thread(() -> delete(cluster, folder));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {

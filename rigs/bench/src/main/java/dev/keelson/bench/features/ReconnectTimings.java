@@ -44,7 +44,8 @@ final class ReconnectTimings {
     this.trial = trial;
   }
 
-  static void run(Trial trial, LocalCluster cluster) throws ExecutionException, InterruptedException {
+  static void run(Trial trial, LocalCluster cluster)
+      throws ExecutionException, InterruptedException {
     new ReconnectTimings(trial).restartAll(cluster);
   }
 
@@ -128,7 +129,9 @@ final class ReconnectTimings {
     LongStream.Builder ids = LongStream.builder();
     for (int left = count; left > 0; left -= 1_000) {
       int batch = Math.min(left, 1_000);
-      Arrays.stream(db.<long[]>update(tx -> LongStream.range(0, batch).map(_ -> tx.createApart(new byte[1])).toArray()))
+      Arrays.stream(
+              db.<long[]>update(
+                  tx -> LongStream.range(0, batch).map(_ -> tx.createApart(new byte[1])).toArray()))
           .forEach(ids);
     }
     return ids.build().toArray();
@@ -148,7 +151,9 @@ final class ReconnectTimings {
       this.cached = cached;
       this.written = written;
       this.locked = locked;
-      db = Database.connect(trial.options().withCacheBytes((1 << 20) + (long) BYTES_A_PAGE * cached.length));
+      db =
+          Database.connect(
+              trial.options().withCacheBytes((1 << 20) + (long) BYTES_A_PAGE * cached.length));
       db.read(view -> view.getMany(cached));
       lock = db.lock(locked);
     }

@@ -1,6 +1,5 @@
 package dev.keelson.server.gateway.commit;
 
-import java.util.function.IntPredicate;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.LedgerView;
@@ -8,6 +7,7 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 
@@ -41,7 +41,11 @@ public final class CommitRoute {
   private long previewsPaidMicros = Long.MIN_VALUE;
 
   public CommitRoute(
-      AgentContext context, LedgerView feed, LongPredicate isHot, LongToIntFunction busyRate, IntPredicate hasWorkstations) {
+      AgentContext context,
+      LedgerView feed,
+      LongPredicate isHot,
+      LongToIntFunction busyRate,
+      IntPredicate hasWorkstations) {
     this.hasWorkstations = hasWorkstations;
     this.busyRate = busyRate;
     this.context = context;
@@ -72,7 +76,9 @@ public final class CommitRoute {
     }
     Topology topology = feed.ledger().topology();
     for (Topology.Node node : topology.nodes()) {
-      if (hasWorkstations.test(node.id()) && !writes.stream().allMatch(write -> topology.places(Ids.shard(write.id()), node.id()))) {
+      if (hasWorkstations.test(node.id())
+          && !writes.stream()
+              .allMatch(write -> topology.places(Ids.shard(write.id()), node.id()))) {
         context.send(node.id(), new PeerMessage.Preview(key, writes));
         previewsPaidMicros =
             Math.max(previewsPaidMicros, now) + weight * 1_000_000 / PREVIEW_BYTES_A_SECOND;
