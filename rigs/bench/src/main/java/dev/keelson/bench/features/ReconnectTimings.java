@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -181,7 +182,7 @@ final class ReconnectTimings {
         db.write(
             tx -> {
               tx.getMany(some);
-              tx.put(written, new byte[] {(byte) (tx.get(written)[0] + 1)});
+              tx.put(written, Objects.requireNonNull(tx.get(written)));
             });
       } else {
         db.read(view -> view.getMany(some));
