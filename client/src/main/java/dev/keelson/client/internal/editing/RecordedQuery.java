@@ -6,6 +6,7 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableQuery;
 import dev.keelson.client.internal.table.TableReader;
@@ -44,7 +45,7 @@ final class RecordedQuery implements TableReader.Scanner {
     this.query = query;
     this.reader = reader;
     seesEdits = !reader.writes().isEmpty();
-    isOwn = seesEdits ? host.draft.tableHook().writtenAsOfNow() : id -> false;
+    isOwn = seesEdits ? TableHook.of(host.draft).writtenAsOfNow() : id -> false;
   }
 
   Entries.Scan run() {

@@ -5,6 +5,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.txn.AddedReferences;
 import dev.keelson.client.internal.txn.Tx;
 
@@ -20,7 +21,8 @@ final class SavedReferences {
     if (StoredForms.ifInstalled().isEmpty()) {
       return;
     }
-    AddedReferences references = new AddedReferences();
+    AddedReferences references =
+        new AddedReferences(value -> TableForms.installed().references(value));
     log.objects.ids().forEach(references::onWrite);
     log.structures
         .keys()
