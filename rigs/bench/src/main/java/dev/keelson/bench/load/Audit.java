@@ -9,6 +9,7 @@ import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Parallel;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -19,8 +20,10 @@ public final class Audit {
   private static final int THREADS = 8;
   private static final long BATCH_BYTES = 2 << 20;
 
-  /** Of a larger ship, only what the run could have written is read. */
+  /** Of a larger ship, only what the run could have written is read, and a sample of all. */
   private static final long WHOLE_SHIP_BYTES = 4L << 30;
+
+  private static final int SAMPLED_ASSEMBLIES = 20_000;
 
   private final Ship ship;
   private final int run;
@@ -35,8 +38,18 @@ public final class Audit {
   public static Evidence check(Driver driver, Ship ship, Traffic traffic, int run, Evidence told) {
     boolean whole = ship.firstColdPage() * ship.assemblyBytes() <= WHOLE_SHIP_BYTES;
     IntStream assemblies =
-        whole ? IntStream.range(0, ship.firstColdPage()) : writable(ship, traffic, told.seconds());
+        whole
+            ? IntStream.range(0, ship.firstColdPage())
+            : IntStream.concat(writable(ship, traffic, told.seconds()), sample(ship, run))
+                .sorted()
+                .distinct();
     return check(driver, ship, assemblies.toArray(), run, told);
+  }
+
+  /** Assemblies from anywhere in the ship. Each run draws others. */
+  static IntStream sample(Ship ship, int run) {
+    return new SplittableRandom(31 * ship.seed() + run)
+        .ints(SAMPLED_ASSEMBLIES, 0, ship.firstColdPage());
   }
 
   /** Every assembly that a load of this length can have written, in ascending order. */

@@ -92,6 +92,16 @@ class LargeShipTest {
     assertThat(audited.length).isLessThan(400_000);
   }
 
+  @Test
+  void eachAuditSamplesOtherAssembliesFromEveryThousandthOfAHugeShip() {
+    int[] first = Audit.sample(HUGE, 1).sorted().toArray();
+
+    assertThat(IntStream.of(first).mapToLong(it -> 1000L * it / HUGE.assemblies()).distinct())
+        .hasSize(1000);
+    assertThat(Audit.sample(HUGE, 2).filter(it -> Arrays.binarySearch(first, it) >= 0).count())
+        .isLessThan(100);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "NONE, ''",
