@@ -225,6 +225,12 @@ final class TrafficOptions {
   int latecomers;
 
   @Option(
+      names = "--starve-process",
+      description =
+          "From a third of the way in, the last of the --processes runs for only 10 ms in every 100. Latencies are the others'.")
+  boolean starve;
+
+  @Option(
       names = "--overload-seconds",
       paramLabel = "N",
       description = "A third of the way in, offer more for this long.")
@@ -318,7 +324,7 @@ final class TrafficOptions {
             Require.within("--far-slices", farSlices, 0, 100_000)),
         new Upheaval(
             restart,
-            Require.within("--latecomers", latecomers, 0, workload.working(size.workstations()))));
+            Require.within("--latecomers", latecomers, 0, workload.working(size.workstations())), starve));
   }
 
   private Crowd crowd(int workstations) {

@@ -17,6 +17,7 @@ import java.util.List;
  *     process that freezes are not recorded; its answers are checked like any others.
  * @param late whether its workstations are latecomers, which only fill what their namesakes cache
  * @param far whether it is behind the long link
+ * @param starved whether it loses most of its CPU. Its latencies are not recorded either.
  */
 public record Assignment(
     int run,
@@ -31,4 +32,5 @@ public record Assignment(
     int reports,
     long freezeMillis,
     boolean late,
-    boolean far) {}
+    boolean far,
+    boolean starved) {}

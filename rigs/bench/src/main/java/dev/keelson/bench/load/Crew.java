@@ -174,7 +174,7 @@ public final class Crew implements AutoCloseable {
     runner.countBehind(Count.WORKSTATIONS_BEHIND, reviewers);
     runner.countBehind(Count.HOT_WRITERS_BEHIND, hotWriters);
     Result result = runner.tally.result(findings.evidence());
-    if (!freezes) {
+    if (!freezes && !(assignment.starved() && !step.trial())) {
       return result;
     }
     Map<Count, Long> counts = new TreeMap<>(result.counts());
@@ -186,10 +186,15 @@ public final class Crew implements AutoCloseable {
                 Count.REFUSED,
                 Count.UNSERVED,
                 Count.WORKSTATIONS_BEHIND,
+                Count.HOT_WRITERS_BEHIND,
+                Count.HOT_LANE_MICROS,
+                Count.HOT_LANE_TURNS,
                 Count.LANE_MICROS,
                 Count.LANE_TURNS));
-    counts.put(Count.FROZEN_WORKSTATIONS, (long) engineers.size());
-    counts.put(Count.FROZEN_HOLDERS, (long) frozenHolders);
+    if (freezes) {
+      counts.put(Count.FROZEN_WORKSTATIONS, (long) engineers.size());
+      counts.put(Count.FROZEN_HOLDERS, (long) frozenHolders);
+    }
     return new Result(counts, Map.of(), Map.of(), List.of(), result.failures(), result.evidence());
   }
 
@@ -241,7 +246,9 @@ public final class Crew implements AutoCloseable {
     }
     Freezer.sleepUntil(startNanos + step.faultSecond() * 1_000_000_000L);
     List<Runnable> atOnce = new ArrayList<>();
-    if (assignment.late()) {
+    if (assignment.starved()) {
+      Freezer.starve(step.seconds() - step.faultSecond());
+    } else if (assignment.late()) {
       assignment.workstations().forEach(number -> atOnce.add(() -> comeLate(number)));
     } else if (traffic.upheaval().restart()) {
       engineers.forEach(engineer -> atOnce.add(engineer.client::restart));

@@ -27,6 +27,13 @@ final class Freezer implements CheckedTransaction.Compute {
     }
   }
 
+  /** Lets this process run for only a tenth of the time, for about so long. */
+  static void starve(int seconds) {
+    signal(
+        "for _ in $(seq $1); do kill -STOP $0 || exit; sleep 0.09; kill -CONT $0; sleep 0.01; done",
+        Integer.toString(10 * seconds));
+  }
+
   @Override
   public void run(long nanos, boolean isRerun) {
     long until = System.nanoTime() + nanos;
@@ -53,10 +60,14 @@ final class Freezer implements CheckedTransaction.Compute {
       return;
     }
     frozenReruns = reruns.get();
-    String script = "kill -STOP $0; sleep $1; kill -CONT $0";
+    signal("kill -STOP $0; sleep $1; kill -CONT $0", Double.toString(freezeMillis / 1e3));
+  }
+
+  /** Runs a script with this process's id and one more argument, and waits for its end. */
+  private static void signal(String script, String argument) {
     String pid = Long.toString(ProcessHandle.current().pid());
     try {
-      new ProcessBuilder("sh", "-c", script, pid, Double.toString(freezeMillis / 1e3))
+      new ProcessBuilder("sh", "-c", script, pid, argument)
           .start()
           .onExit()
           .join();

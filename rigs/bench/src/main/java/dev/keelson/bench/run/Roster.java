@@ -86,18 +86,19 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
               ownReports,
               0,
               false,
-              false));
+              false,
+              traffic.upheaval().starve() && process == steady - 1));
     }
     for (int process = 0; process < freezing; process++) {
       List<Integer> own = dealt(frozen, new Slice(process, freezing));
       assignments.add(
           new Assignment(
-              run, ship, traffic, caches, own, 0, 0, 0, 0, 0, freezeMillis, false, false));
+              run, ship, traffic, caches, own, 0, 0, 0, 0, 0, freezeMillis, false, false, false));
     }
     for (int process = 0; process < distant; process++) {
       List<Integer> own = dealt(far, new Slice(process, distant));
       assignments.add(
-          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, false, true));
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, false, true, false));
     }
     // Apart too, or their work and their garbage would hold up the others in their process.
     List<Integer> late =
@@ -106,7 +107,7 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     for (int process = 0; process < arriving; process++) {
       List<Integer> own = dealt(late, new Slice(process, arriving));
       assignments.add(
-          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, true, false));
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, true, false, false));
     }
     return assignments;
   }
