@@ -108,6 +108,9 @@ final class Reservation {
   /** How long a distant or long update expects to hold it. 0 for any other. */
   long slowMicros;
 
+  /** Whether it is slow though its client did not say so. See {@link TurnLimits}. */
+  boolean lags;
+
   /** When it came. */
   long askedMicros;
 
@@ -174,8 +177,12 @@ final class Reservation {
     return slowMicros != 0;
   }
 
+  boolean onlyReads() {
+    return sharedOnly && isReader() && !firm;
+  }
+
   boolean isQuickAndOnlyReads() {
-    return sharedOnly && isReader() && !isSlow() && !firm;
+    return onlyReads() && !isSlow();
   }
 
   boolean isCommitting() {

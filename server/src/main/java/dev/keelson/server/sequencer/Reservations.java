@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  *
- * <p>A <em>slow</em> request, of a distant or long update, waits outside that order until it is
+ * <p>A <em>slow</em> request, of a distant or long update or of a workstation that {@linkplain TurnLimits lags}, waits outside that order until it is
  * {@linkplain SlowAdmission admitted} to its head.
  *
  * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
@@ -87,7 +87,7 @@ final class Reservations {
 
   private final SlowRounds rounds = new SlowRounds();
   private final SlowAdmission slowAdmission = new SlowAdmission(index, rounds);
-  private final ReaderAllowance allowance = new ReaderAllowance();
+  private final TurnLimits limits = new TurnLimits();
   private final Seniority seniority = new Seniority();
 
   /** The kept places that were granted lately. They may run out while their commits travel. */
@@ -103,8 +103,12 @@ final class Reservations {
     this.context = context;
   }
 
-  /** Asks for a reservation. Asking again only replaces the waiter. */
-  void reserve(String owner, int gateway, Request.Reserve request, Waiter waiter) {
+  /**
+   * Asks for a reservation. Asking again only replaces the waiter.
+   *
+   * @param turnMicros what its workstation's turns have lately taken, or 0
+   */
+  void reserve(String owner, int gateway, Request.Reserve request, long turnMicros, Waiter waiter) {
     Reservation reservation = byId.get(request.reservation());
     if (reservation == null) {
       reservation = new Reservation(request.reservation(), owner, ++events, waiter);
@@ -116,7 +120,10 @@ final class Reservations {
           rounds.slowMicrosOf(reservation.holdMicros, micros(request.slowMillis()));
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
-      reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
+      reservation.limitMicros = micros(request.limitMillis());
+      if (request.slowMillis() == 0 || !reservation.isSlow()) {
+        limits.impose(reservation, turnMicros);
+      }
       reservation.strictLimitMicros = reservation.limitMicros;
       if (reservation.isSlow()) {
         reservation.limitMicros =
@@ -320,6 +327,7 @@ final class Reservations {
 
   private void moveToHead(Reservation own, ObjectSet writes, boolean deferred) {
     rounds.onDone(own, context.now());
+    limits.onDone(own, context.now());
     own.state = deferred ? State.DEFERRED : State.COMMITTING;
     if (deferred) {
       own.placeMicros = DEFERRED_PLACE;
@@ -576,7 +584,7 @@ final class Reservations {
 
   private void end(Reservation reservation) {
     rounds.onDone(reservation, context.now());
-    allowance.onEnded(reservation, context.now());
+    limits.onDone(reservation, context.now());
     seniority.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);

@@ -18,6 +18,9 @@ final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
   private static final int PAUSE_LENGTHS = 2;
 
+  /** The same after a workstation that lags. Writers who wait for each change need that to catch up. */
+  private static final int LAGGING_PAUSE_LENGTHS = Integer.getInteger("pause", 4);
+
   /** A longer round counts as this long, so that one long update does not stall distant offices. */
   private static final long LONGEST_ROUND_MICROS = 1_000_000;
 
@@ -107,7 +110,8 @@ final class SlowRounds {
       request.wasInTheWay = false;
       inTheWay.remove(request);
       long length = Math.min(now - request.admittedMicros, LONGEST_ROUND_MICROS);
-      pauseEndMicros = Math.max(pauseEndMicros, now + PAUSE_LENGTHS * length);
+      long pauseMicros = Math.min((request.lags ? (int) TurnLimits.p("pause", 4) : PAUSE_LENGTHS) * length, PAUSE_LENGTHS * LONGEST_ROUND_MICROS);
+      pauseEndMicros = Math.max(pauseEndMicros, now + pauseMicros);
       earliestPauseEndMicros = Math.max(earliestPauseEndMicros, now + length);
     }
   }
@@ -119,7 +123,7 @@ final class SlowRounds {
   void await(Reservation request, long now) {
     waiting.add(request);
     long earliest = Math.max(now, earliestPauseEndMicros);
-    if (request.defers && inTheWay.isEmpty() && earliest < pauseEndMicros) {
+    if (request.defers && !request.lags && inTheWay.isEmpty() && earliest < pauseEndMicros) {
       long savedMicros = Math.min(unusedMicros, pauseEndMicros - earliest);
       unusedMicros -= savedMicros;
       pauseEndMicros -= savedMicros;

@@ -411,7 +411,7 @@ final class Reserver {
       defers = true;
       read.addAll(deferrableReads);
     }
-    boolean slow = isSlow(shared, bodyNanos) || (defers && timesLate > 1);
+    boolean slow = isSlow(shared, bodyNanos);
     needs =
         new Reservation.Terms(
             read.without(written),

@@ -1,0 +1,40 @@
+package dev.keelson.server.gateway.session;
+
+import dev.keelson.protocol.Limits;
+import java.util.Arrays;
+
+/**
+ * How long one workstation's last turns took, each from a reservation's grant until its commit or
+ * release. A workstation that lacks CPU cannot tell, since it also sees its grants late.
+ * Timing one at a time is enough.
+ */
+public final class TurnTimes {
+  private final long[] tookMicros = new long[5];
+  private int next;
+
+  /** The reservation whose turn is being timed, or 0. */
+  private long timed;
+
+  private long grantedMicros;
+
+  public void onGranted(long reservation, long now) {
+    if (timed == 0 || now - grantedMicros > Limits.RESERVATION_LIFE_MILLIS * 1000) {
+      timed = reservation;
+      grantedMicros = now;
+    }
+  }
+
+  /** A commit or a release has come, for any reservation or none. */
+  public void onEnded(long reservation, long now) {
+    if (timed != 0 && timed == reservation) {
+      timed = 0;
+      tookMicros[next] = now - grantedMicros;
+      next = (next + 1) % tookMicros.length;
+    }
+  }
+
+  /** The shortest of them, or 0 if there has been none. */
+  public long shortestMicros() {
+    return Arrays.stream(tookMicros).filter(micros -> micros > 0).min().orElse(0);
+  }
+}
