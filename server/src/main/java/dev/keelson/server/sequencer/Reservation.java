@@ -111,6 +111,9 @@ final class Reservation {
   /** Whether it is slow though its client did not say so. See {@link TurnLimits}. */
   boolean lags;
 
+  /** A writer that was late lets those go first that come up to this long after it. */
+  long yieldMicros;
+
   /** When it came. */
   long askedMicros;
 

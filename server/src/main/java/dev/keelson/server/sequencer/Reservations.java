@@ -103,12 +103,8 @@ final class Reservations {
     this.context = context;
   }
 
-  /**
-   * Asks for a reservation. Asking again only replaces the waiter.
-   *
-   * @param turnMicros what its workstation's turns have lately taken, or 0
-   */
-  void reserve(String owner, int gateway, Request.Reserve request, long turnMicros, Waiter waiter) {
+  /** Asks for a reservation. Asking again only replaces the waiter. */
+  void reserve(String owner, int gateway, Request.Reserve request, Waiter waiter) {
     Reservation reservation = byId.get(request.reservation());
     if (reservation == null) {
       reservation = new Reservation(request.reservation(), owner, ++events, waiter);
@@ -122,8 +118,9 @@ final class Reservations {
       reservation.firm = request.firm() && reservation.isReader();
       reservation.limitMicros = micros(request.limitMillis());
       if (request.slowMillis() == 0 || !reservation.isSlow()) {
-        limits.impose(reservation, turnMicros);
+        limits.impose(reservation, micros(request.leastMillis()));
       }
+      if (TurnLimits.p("dbg",0) > 0 && reservation.limitMicros > 100_000) System.out.println("RQ " + (reservation.defers ? "W" : reservation.sharedOnly ? "R" : "G") + " lags=" + reservation.lags + " slow=" + (request.slowMillis() > 0) + " " + reservation.limitMicros / 100_000);
       reservation.strictLimitMicros = reservation.limitMicros;
       if (reservation.isSlow()) {
         reservation.limitMicros =
@@ -370,7 +367,7 @@ final class Reservations {
     request.state =
         request.isSlow() ? State.ASIDE : request.isReader() ? State.UNPLACED : State.QUEUED;
     if (request.state == State.QUEUED) {
-      request.placeMicros = request.hasQueued ? COMMIT_PLACE : request.askedMicros;
+      request.placeMicros = request.hasQueued ? COMMIT_PLACE : request.askedMicros + request.yieldMicros;
     }
     unexamined.add(request);
     return true;

@@ -39,24 +39,27 @@ final class TurnLimits {
   static double p(String k, double d) { return Double.parseDouble(System.getProperty(k, "" + d)); }
 
   /**
-   * Replaces the limit that a request asks for, unless its client has called it slow.
+   * Replaces the limit that a request asks for, and judges whether it is slow.
    *
-   * @param turnMicros the least that its workstation has lately needed itself, or 0 if unknown
+   * @param leastMicros what its body and its distance take, or 0 if its client does not say
    */
-  void impose(Reservation request, long turnMicros) {
+  void impose(Reservation request, long leastMicros) {
     long askedMicros = request.limitMicros;
     long usualMicros = (long) (USUAL_HOLDS * usualOf(request).value());
     long overrunMicros = overrun.remove(request.id);
-    if (turnMicros > 0 && usualMicros > 0 && (request.defers || request.onlyReads())) {
-      long firstMicros = usualMicros + turnMicros;
-      if (!request.defers) {
+    boolean isOfHotObject =
+        request.defers || request.onlyReads() || (request.isReader() && overrunMicros > 0);
+    if (leastMicros > 0 && usualMicros > 0 && isOfHotObject) {
+      long firstMicros = usualMicros + leastMicros;
+      if (request.onlyReads()) {
         firstMicros = Math.min(firstMicros, (long) (readersShare * askedMicros));
       }
       long micros = Math.max(firstMicros, (long) (p("grow", GROWTH) * overrunMicros));
       request.limitMicros = micros;
       request.holdMicros = Math.min(request.holdMicros, micros);
-      request.lags = micros > QUICK_LIMITS * firstMicros || turnMicros > Math.max(usualMicros, request.defers ? Reservations.SHORT_HOLD_MICROS : SlowRounds.QUICK_MICROS);
+      request.lags = micros > QUICK_LIMITS * (usualMicros + leastMicros);
       request.slowMicros = request.lags ? micros : 0;
+      request.yieldMicros = overrunMicros > 0 ? (long) (p("yield", 8) * micros) : 0;
     } else if (request.isQuickAndOnlyReads()) {
       request.limitMicros = (long) (readersShare * askedMicros);
     }

@@ -46,6 +46,7 @@ final class HotObjectUsage {
   private final Durations hotCommits = new Durations();
 
   private volatile long lastBodyNanos;
+  private volatile boolean hasLargeWrites;
 
   /** The share of recent bodies that waited for objects other than hot ones. */
   private double fetchingShare;
@@ -93,6 +94,10 @@ final class HotObjectUsage {
     fetchingShare += WEIGHT * ((tx.hasFetched() ? 1 : 0) - fetchingShare);
   }
 
+  boolean hasLargeWrites() {
+    return hasLargeWrites;
+  }
+
   boolean hasLongBodies() {
     return lastBodyNanos > Bodies.LONG_NANOS;
   }
@@ -109,6 +114,7 @@ final class HotObjectUsage {
   /** Learns from a body that has returned, this long after it read its first hot object. */
   synchronized void onBody(Tx tx, long sinceHotReadNanos) {
     lastBodyNanos = tx.computeNanos();
+    hasLargeWrites = !tx.writes.isSmall();
     updateNanos = lastBodyNanos + commitNanos(false);
     long first = tx.firstHotRead();
     if (first == 0) {

@@ -317,13 +317,19 @@ final class Reserver {
       Transactions shared, ObjectSet reads, ObjectSet written, long nanos) {
     long hold = millis(nanos);
     long limit = (long) Math.ceil(READER_SLACK * hold);
-    boolean slow = isSlow(shared, nanos - shared.hotUsage.commitNanos(false));
+    long bodyNanos = nanos - shared.hotUsage.commitNanos(false);
+    long slowMillis = isSlow(shared, bodyNanos) ? hold : 0;
     return new Reservation.Terms(
-        reads.without(written), written, hold, limit, false, false, slow ? hold : 0);
+        reads.without(written), written, hold, limit, false, false, slowMillis, leastMillis(shared, bodyNanos));
   }
 
   private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
     await(termsForHotObjects(shared, reads, ObjectSet.EMPTY, nanos), reads, deadline);
+  }
+
+  /** What a large commit takes is known only from the last ones, which the limit goes by. */
+  private static long leastMillis(Transactions shared, long bodyNanos) {
+    return shared.hotUsage.hasLargeWrites() ? 0 : millis(Math.max(0, bodyNanos) + shared.session.roundTrips.shortestNanos());
   }
 
   private static boolean isSlow(Transactions shared, long computeNanos) {
@@ -420,7 +426,8 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0);
+            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0,
+ leastMillis(shared, bodyNanos));
     if (wasPredicted
         && needs.areQuickChange()
         && reservation != null
