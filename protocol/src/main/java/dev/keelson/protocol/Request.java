@@ -468,8 +468,6 @@ public sealed interface Request {
    *     early if its client stops waiting, and the reader then loses.
    * @param slowMillis how long a distant or long update expects to hold its objects, and 0 for any
    *     other. It may have to wait for a round.
-   * @param leastMillis the least that it can take from the grant to its commit's arrival, which is
-   *     its body and a round trip; or 0. The sequencer may then choose another limit.
    */
   @Tag(13)
   record Reserve(
@@ -481,8 +479,7 @@ public sealed interface Request {
       List<Held> wanted,
       boolean defers,
       boolean firm,
-      long slowMillis,
-      @Since(value = FormatVersion.V0_7, droppable = true) long leastMillis)
+      long slowMillis)
       implements Sequenced {
     /** A request that is neither firm nor slow. */
     public Reserve(
@@ -493,7 +490,7 @@ public sealed interface Request {
         long limitMillis,
         List<Held> wanted,
         boolean defers) {
-      this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false, 0, 0);
+      this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false, 0);
     }
 
     public boolean covers(long id) {
@@ -510,7 +507,7 @@ public sealed interface Request {
           List.of(),
           defers,
           firm,
-          slowMillis, leastMillis);
+          slowMillis);
     }
 
     public int pageCount() {

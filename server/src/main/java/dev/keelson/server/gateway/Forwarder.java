@@ -51,7 +51,11 @@ final class Forwarder {
         () ->
             request instanceof Request.Reserve
                 && context.now() - session.heardMicros > SILENT_MICROS;
-    new Forwarded(session.link.principal(), request, () -> session.closed, isHeldBack, then)
+    long turnMicros =
+        request instanceof Request.Reserve
+            ? session.turns.usualMicros()
+            : 0;
+    new Forwarded(session.link.principal(), request, turnMicros, () -> session.closed, isHeldBack, then)
         .begin();
   }
 
@@ -61,7 +65,7 @@ final class Forwarder {
       Request.Sequenced request,
       BooleanSupplier isAbandoned,
       Consumer<Reply> then) {
-    new Forwarded(principal, request, isAbandoned, () -> false, then).begin();
+    new Forwarded(principal, request, 0, isAbandoned, () -> false, then).begin();
   }
 
   /** Ends a reservation that no commit will end, unless it is 0. */
@@ -100,6 +104,7 @@ final class Forwarder {
     Forwarded(
         Principal principal,
         Request.Sequenced request,
+        long turnMicros,
         BooleanSupplier isAbandoned,
         BooleanSupplier isHeldBack,
         Consumer<Reply> then) {
@@ -110,7 +115,8 @@ final class Forwarder {
           new Forward(
               context.openCall((_, result) -> onCommitResult((CommitResult) result)),
               principal,
-              request);
+              request,
+              turnMicros);
     }
 
     void begin() {

@@ -372,7 +372,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         heartbeats.onHeartbeat(session, call, heartbeat);
       }
       case Request.Forget forget -> sessions.interest().forget(session, forget);
-      case Request.Release release -> forwarder.release(session, release.reservation());
+      case Request.Release release -> {
+        session.turns.onEnded(release.reservation(), context.now());
+        forwarder.release(session, release.reservation());
+      }
       default -> {
         session.activeMicros = session.heardMicros;
         if (!(request instanceof Request.Fetch fetch && fetch.guess())) {
@@ -519,6 +522,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   /** An incarnation that this node does not know, or not yet, is left to the sequencer. */
   private void commit(Session session, long call, Request.Commit request) {
+    session.turns.onEnded(request.reservation(), context.now());
     Consumer<Reply.Refused> refuse =
         refusal -> {
           forwarder.release(session, request.reservation());
@@ -597,6 +601,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
   private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
+    session.turns.onGranted(reserve.reservation(), context.now());
     List<Version> wanted = values.newerThan(reserve.wanted());
     sessions.answer(
         session,

@@ -111,9 +111,6 @@ final class Reservation {
   /** Whether it is slow though its client did not say so. See {@link TurnLimits}. */
   boolean lags;
 
-  /** A writer that was late lets those go first that come up to this long after it. */
-  long yieldMicros;
-
   /** When it came. */
   long askedMicros;
 
@@ -180,12 +177,8 @@ final class Reservation {
     return slowMicros != 0;
   }
 
-  boolean onlyReads() {
-    return sharedOnly && isReader() && !firm;
-  }
-
   boolean isQuickAndOnlyReads() {
-    return onlyReads() && !isSlow();
+    return sharedOnly && isReader() && !isSlow() && !firm;
   }
 
   boolean isCommitting() {

@@ -103,8 +103,12 @@ final class Reservations {
     this.context = context;
   }
 
-  /** Asks for a reservation. Asking again only replaces the waiter. */
-  void reserve(String owner, int gateway, Request.Reserve request, Waiter waiter) {
+  /**
+   * Asks for a reservation. Asking again only replaces the waiter.
+   *
+   * @param turnMicros what its workstation's turns have lately taken, or 0
+   */
+  void reserve(String owner, int gateway, Request.Reserve request, long turnMicros, Waiter waiter) {
     Reservation reservation = byId.get(request.reservation());
     if (reservation == null) {
       reservation = new Reservation(request.reservation(), owner, ++events, waiter);
@@ -117,10 +121,9 @@ final class Reservations {
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       reservation.limitMicros = micros(request.limitMillis());
-      if (request.slowMillis() == 0 || !reservation.isSlow()) {
-        limits.impose(reservation, micros(request.leastMillis()));
-      }
-      if (TurnLimits.p("dbg",0) > 0 && reservation.limitMicros > 100_000) System.out.println("RQ " + (reservation.defers ? "W" : reservation.sharedOnly ? "R" : "G") + " lags=" + reservation.lags + " slow=" + (request.slowMillis() > 0) + " " + reservation.limitMicros / 100_000);
+      // A client that calls its update slow knows better what that needs.
+      limits.impose(reservation, request.slowMillis() > 0 && reservation.isSlow() ? 0 : turnMicros);
+      reservation.limitMicros = Math.min(reservation.limitMicros, micros(Limits.RESERVATION_LIFE_MILLIS));
       reservation.strictLimitMicros = reservation.limitMicros;
       if (reservation.isSlow()) {
         reservation.limitMicros =
@@ -367,7 +370,7 @@ final class Reservations {
     request.state =
         request.isSlow() ? State.ASIDE : request.isReader() ? State.UNPLACED : State.QUEUED;
     if (request.state == State.QUEUED) {
-      request.placeMicros = request.hasQueued ? COMMIT_PLACE : request.askedMicros + request.yieldMicros;
+      request.placeMicros = request.hasQueued ? COMMIT_PLACE : request.askedMicros;
     }
     unexamined.add(request);
     return true;

@@ -19,7 +19,7 @@ final class SlowRounds {
   private static final int PAUSE_LENGTHS = 2;
 
   /** The same after a workstation that lags. Writers who wait for each change need that to catch up. */
-  private static final int LAGGING_PAUSE_LENGTHS = Integer.getInteger("pause", 4);
+  private static final int LAGGING_PAUSE_LENGTHS = 3;
 
   /** A longer round counts as this long, so that one long update does not stall distant offices. */
   private static final long LONGEST_ROUND_MICROS = 1_000_000;
@@ -110,7 +110,7 @@ final class SlowRounds {
       request.wasInTheWay = false;
       inTheWay.remove(request);
       long length = Math.min(now - request.admittedMicros, LONGEST_ROUND_MICROS);
-      long pauseMicros = Math.min((request.lags ? (int) TurnLimits.p("pause", 4) : PAUSE_LENGTHS) * length, PAUSE_LENGTHS * LONGEST_ROUND_MICROS);
+      long pauseMicros = Math.min((request.lags ? LAGGING_PAUSE_LENGTHS : PAUSE_LENGTHS) * length, PAUSE_LENGTHS * LONGEST_ROUND_MICROS);
       pauseEndMicros = Math.max(pauseEndMicros, now + pauseMicros);
       earliestPauseEndMicros = Math.max(earliestPauseEndMicros, now + length);
     }

@@ -5,23 +5,26 @@ import dev.keelson.server.support.RunningQuantile;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 
 /**
- * How long the quick readers and writers of hot objects may keep others waiting. That goes by what
- * such holds are seen to take. A workstation that lacks CPU asks for far more, and one such among
- * hundreds would set the pace for all.
+ * How long the readers and writers of hot objects may keep others waiting. That goes by what they
+ * are seen to take. A workstation that lacks CPU asks for far more, and one such among hundreds
+ * would set the pace for all. A holder that runs out of time loses only if another was waiting.
  *
- * <p>A holder that runs out of time loses only if another was waiting. Its retry gets longer, and
- * waits for a {@linkplain SlowRounds round} once that is no longer quick. So a workstation that
- * stalls now and then gets through between its stalls, and one that is always slow in a round.
+ * <p>A <em>turn</em> is the workstation's own part of a hold, as its gateway times it. One whose
+ * turns are far longer than most <em>lags</em>, and waits for a {@linkplain SlowRounds round}. Its
+ * limit there starts at its usual turn: two tries stall others less than one that is sure.
  */
 final class TurnLimits {
+  /** A workstation lags if its turns take this many times the usual one. */
+  private static final int LAGGING_TURNS = 4;
+
+  /** Writers go one at a time, so shorter turns than a reader's can fill an object's time. */
+  private static final long QUICK_WRITER_MICROS = 24_000;
+
   /** A first limit, in usual holds. Uneven delays make one or two in a hundred longer. */
   private static final double USUAL_HOLDS = 2.25;
 
-  /** By how much each retry's limit grows. Long limits let no more through, and stall others. */
+  /** By how much the limit of a workstation that lags grows with each retry. */
   private static final double GROWTH = 1.5;
-
-  /** A limit of up to this many first limits is quick, however slow the cluster is. */
-  private static final int QUICK_LIMITS = 2;
 
   // The readers' share of what they ask for adapts to leave out the slowest few.
   private static final double LATE_SHARE = 0.03;
@@ -29,39 +32,44 @@ final class TurnLimits {
   private static final double LEAST_SHARE = 0.2;
   private static final double MOST_SHARE = 2;
 
-  private final RunningQuantile usualReadMicros = new RunningQuantile(0.5);
-  private final RunningQuantile usualChangeMicros = new RunningQuantile(0.5);
+  /** The medians of one kind of request. */
+  private record Usual(RunningQuantile turn, RunningQuantile hold) {
+    Usual() {
+      this(new RunningQuantile(0.5), new RunningQuantile(0.5));
+    }
+  }
+
+  private final Usual writers = new Usual();
+  private final Usual readers = new Usual();
 
   /** The limits that ran out, by the id of the retry. A client numbers those consecutively. */
   private final Long2LongLinkedOpenHashMap overrun = new Long2LongLinkedOpenHashMap();
 
   private double readersShare = 1;
-  static double p(String k, double d) { return Double.parseDouble(System.getProperty(k, "" + d)); }
 
   /**
-   * Replaces the limit that a request asks for, and judges whether it is slow.
+   * Replaces the limit that a request has asked for, and makes it slow if its workstation lags.
    *
-   * @param leastMicros what its body and its distance take, or 0 if its client does not say
+   * @param turnMicros what that workstation's turns have lately taken, or 0 if that is not known
    */
-  void impose(Reservation request, long leastMicros) {
-    long askedMicros = request.limitMicros;
-    long usualMicros = (long) (USUAL_HOLDS * usualOf(request).value());
+  void impose(Reservation request, long turnMicros) {
     long overrunMicros = overrun.remove(request.id);
-    boolean isOfHotObject =
-        request.defers || request.onlyReads() || (request.isReader() && overrunMicros > 0);
-    if (leastMicros > 0 && usualMicros > 0 && isOfHotObject) {
-      long firstMicros = usualMicros + leastMicros;
-      if (request.onlyReads()) {
-        firstMicros = Math.min(firstMicros, (long) (readersShare * askedMicros));
-      }
-      long micros = Math.max(firstMicros, (long) (p("grow", GROWTH) * overrunMicros));
-      request.limitMicros = micros;
-      request.holdMicros = Math.min(request.holdMicros, micros);
-      request.lags = micros > QUICK_LIMITS * (usualMicros + leastMicros);
-      request.slowMicros = request.lags ? micros : 0;
-      request.yieldMicros = overrunMicros > 0 ? (long) (p("yield", 8) * micros) : 0;
-    } else if (request.isQuickAndOnlyReads()) {
-      request.limitMicros = (long) (readersShare * askedMicros);
+    if (request.isQuickAndOnlyReads()) {
+      request.limitMicros = (long) (readersShare * request.limitMicros);
+    }
+    if (turnMicros == 0 || !(request.defers || request.isReader())) {
+      return;
+    }
+    Usual usual = usualOf(request);
+    usual.turn.add(turnMicros);
+    long usualMicros = (long) (USUAL_HOLDS * usual.hold.value());
+    long quickMicros = request.defers ? QUICK_WRITER_MICROS : SlowRounds.QUICK_MICROS;
+    if (turnMicros > Math.max(quickMicros, LAGGING_TURNS * usual.turn.value())) {
+      request.lags = true;
+      request.limitMicros = Math.max(usualMicros + turnMicros, (long) (GROWTH * overrunMicros));
+      request.slowMicros = request.limitMicros;
+    } else if (usualMicros > 0 && overrunMicros == 0 && (request.isQuickAndOnlyReads() || (request.defers && !request.isSlow()))) {
+      request.limitMicros = Math.min(request.limitMicros, usualMicros + 2 * turnMicros);
     }
   }
 
@@ -77,7 +85,7 @@ final class TurnLimits {
     }
     boolean isQuickReader = holder.isQuickAndOnlyReads() && !holder.passedCommit;
     if (isQuickReader || (holder.defers && !holder.isSlow())) {
-      usualOf(holder).add(now - holder.grantedMicros);
+      usualOf(holder).hold.add(now - holder.grantedMicros);
     }
     if (isQuickReader) {
       // Late and timely readers push in opposite directions, and balance at LATE_SHARE.
@@ -86,7 +94,7 @@ final class TurnLimits {
     }
   }
 
-  private RunningQuantile usualOf(Reservation request) {
-    return request.defers ? usualChangeMicros : usualReadMicros;
+  private Usual usualOf(Reservation request) {
+    return request.defers ? writers : readers;
   }
 }

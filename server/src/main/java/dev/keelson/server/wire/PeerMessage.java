@@ -282,8 +282,23 @@ public sealed interface PeerMessage {
    */
   record Deferral(List<Request.DeferredRead> reads, List<Write> staged) {}
 
+  /**
+   * A client's request for the sequencer.
+   *
+   * @param turnMicros for a reservation, how long its client is expected to take from the grant
+   *     until its commit reaches the gateway; or 0
+   */
   @Tag(11)
-  record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {
+  record Forward(
+      long call,
+      Principal principal,
+      Request.Sequenced request,
+      @Since(value = FormatVersion.V0_7, droppable = true) long turnMicros)
+      implements ToSequencer {
+    public Forward(long call, Principal principal, Request.Sequenced request) {
+      this(call, principal, request, 0);
+    }
+
     @Override
     public boolean bulk() {
       return switch (request instanceof Request.Ticketed ticketed ? ticketed.change() : request) {

@@ -91,7 +91,7 @@ class MixedReservationsTest {
       reservations.reserve(
           "ann",
           1,
-          request,
+          request, 0,
           granted -> {
             assertThat(granted).isTrue();
             commitMicros = host.now + millis * 1000;

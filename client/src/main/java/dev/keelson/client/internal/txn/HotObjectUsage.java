@@ -46,7 +46,6 @@ final class HotObjectUsage {
   private final Durations hotCommits = new Durations();
 
   private volatile long lastBodyNanos;
-  private volatile boolean hasLargeWrites;
 
   /** The share of recent bodies that waited for objects other than hot ones. */
   private double fetchingShare;
@@ -94,10 +93,6 @@ final class HotObjectUsage {
     fetchingShare += WEIGHT * ((tx.hasFetched() ? 1 : 0) - fetchingShare);
   }
 
-  boolean hasLargeWrites() {
-    return hasLargeWrites;
-  }
-
   boolean hasLongBodies() {
     return lastBodyNanos > Bodies.LONG_NANOS;
   }
@@ -114,7 +109,6 @@ final class HotObjectUsage {
   /** Learns from a body that has returned, this long after it read its first hot object. */
   synchronized void onBody(Tx tx, long sinceHotReadNanos) {
     lastBodyNanos = tx.computeNanos();
-    hasLargeWrites = !tx.writes.isSmall();
     updateNanos = lastBodyNanos + commitNanos(false);
     long first = tx.firstHotRead();
     if (first == 0) {

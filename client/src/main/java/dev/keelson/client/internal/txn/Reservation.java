@@ -24,8 +24,7 @@ final class Reservation {
       long limitMillis,
       boolean defers,
       boolean firm,
-      long slowMillis,
-      long leastMillis) {
+      long slowMillis) {
     boolean covers(long object) {
       return shared.contains(object) || exclusive.contains(object);
     }
@@ -43,13 +42,13 @@ final class Reservation {
 
     Request request(long id, List<Request.Held> wanted) {
       return new Request.Reserve(
-          id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm, slowMillis, leastMillis);
+          id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm, slowMillis);
     }
   }
 
   /** The sequencer has a kept place's terms. If it has lost them, there is nothing to wait for. */
   private static final Terms KEPT_PLACE =
-      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false, 0, 0);
+      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false, 0);
 
   private final Session session;
   private final long id;

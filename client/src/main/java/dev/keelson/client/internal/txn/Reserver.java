@@ -317,19 +317,13 @@ final class Reserver {
       Transactions shared, ObjectSet reads, ObjectSet written, long nanos) {
     long hold = millis(nanos);
     long limit = (long) Math.ceil(READER_SLACK * hold);
-    long bodyNanos = nanos - shared.hotUsage.commitNanos(false);
-    long slowMillis = isSlow(shared, bodyNanos) ? hold : 0;
+    boolean slow = isSlow(shared, nanos - shared.hotUsage.commitNanos(false));
     return new Reservation.Terms(
-        reads.without(written), written, hold, limit, false, false, slowMillis, leastMillis(shared, bodyNanos));
+        reads.without(written), written, hold, limit, false, false, slow ? hold : 0);
   }
 
   private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
     await(termsForHotObjects(shared, reads, ObjectSet.EMPTY, nanos), reads, deadline);
-  }
-
-  /** What a large commit takes is known only from the last ones, which the limit goes by. */
-  private static long leastMillis(Transactions shared, long bodyNanos) {
-    return shared.hotUsage.hasLargeWrites() ? 0 : millis(Math.max(0, bodyNanos) + shared.session.roundTrips.shortestNanos());
   }
 
   private static boolean isSlow(Transactions shared, long computeNanos) {
@@ -426,8 +420,7 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0,
- leastMillis(shared, bodyNanos));
+            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0);
     if (wasPredicted
         && needs.areQuickChange()
         && reservation != null

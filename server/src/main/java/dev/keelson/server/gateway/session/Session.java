@@ -41,6 +41,7 @@ public final class Session {
   public long awaitedCall;
 
   public final RecentCalls recentCalls = new RecentCalls();
+  public final TurnTimes turns = new TurnTimes();
 
   ReadCredits.@Nullable Account readCredit;
 
