@@ -11,6 +11,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.Arrays;
 import java.util.List;
@@ -181,7 +182,7 @@ final class Saver {
     changes.applyIn(tx);
     if (last != null) {
       last.accept(tx);
-      Changes additions = tx.takeAdditions();
+      Changes additions = TableHook.of(tx).takeLateWrites();
       additions
           .entries()
           .forEach(
@@ -215,7 +216,7 @@ final class Saver {
     try {
       Arrays.stream(edit.written())
           .filter(id -> !log.objects.isCreated(id))
-          .forEach(tx::checkMayReplace);
+          .forEach(tx.system()::checkMayReplace);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s. Nothing was saved. Discard \"%s\".".formatted(e.getMessage(), edit.label()), e);

@@ -4,6 +4,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Where a transaction's typed writes may have added references. They are checked together, at its
@@ -12,6 +13,13 @@ import java.util.OptionalLong;
 public final class AddedReferences {
   private final PageMasks holders = new PageMasks();
   private final PageMasks targets = new PageMasks();
+
+  private final Function<byte[], long[]> references;
+
+  /** The function gives the ids that a value refers to. */
+  public AddedReferences(Function<byte[], long[]> references) {
+    this.references = references;
+  }
 
   public void onWrite(long holder) {
     holders.add(holder);
@@ -24,10 +32,9 @@ public final class AddedReferences {
 
   /** One target that has never existed, if there is any. An offline edit cannot tell. */
   public OptionalLong findMissing(Tx tx) {
-    return (holders.pageCount() == 0 && targets.pageCount() == 0)
-            || (tx instanceof Draft edit && edit.isOffline())
+    return (holders.pageCount() == 0 && targets.pageCount() == 0) || tx.isOffline()
         ? OptionalLong.empty()
-        : ReferenceCheck.findMissing(tx, holders.toSet(), targets.toSet());
+        : ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet());
   }
 
   /** Throws if there is such a target. */
