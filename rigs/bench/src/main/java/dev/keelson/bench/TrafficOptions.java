@@ -227,7 +227,7 @@ final class TrafficOptions {
   @Option(
       names = "--starve-process",
       description =
-          "From a third of the way in, the last of the --processes runs for only 10 ms in every 100. Latencies are the others'.")
+          "From a third of the way in, one of the --processes runs for only 10 ms in every 100. Latencies are the others'.")
   boolean starve;
 
   @Option(

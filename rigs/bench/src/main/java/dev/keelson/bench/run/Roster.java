@@ -87,7 +87,7 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
               0,
               false,
               false,
-              traffic.upheaval().starve() && process == steady - 1));
+              traffic.upheaval().starve() && process == 0));
     }
     for (int process = 0; process < freezing; process++) {
       List<Integer> own = dealt(frozen, new Slice(process, freezing));
