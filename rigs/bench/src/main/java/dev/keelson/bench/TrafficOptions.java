@@ -324,7 +324,8 @@ final class TrafficOptions {
             Require.within("--far-slices", farSlices, 0, 100_000)),
         new Upheaval(
             restart,
-            Require.within("--latecomers", latecomers, 0, workload.working(size.workstations())), starve));
+            Require.within("--latecomers", latecomers, 0, workload.working(size.workstations())),
+            starve));
   }
 
   private Crowd crowd(int workstations) {

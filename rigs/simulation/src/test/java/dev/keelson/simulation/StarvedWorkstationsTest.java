@@ -97,7 +97,8 @@ final class StarvedWorkstationsTest {
       if (world.chance(0.25)) {
         world
             .pick(writers)
-            .arrive(tx -> tx.put(plan, ByteBuffer.allocate(4).putInt(count(tx.get(plan)) + 1).array()));
+            .arrive(
+                tx -> tx.put(plan, ByteBuffer.allocate(4).putInt(count(tx.get(plan)) + 1).array()));
       } else {
         Seat seat = world.pick(readers);
         seat.arrive(tx -> tx.put(seat.parts[seat.started++ % seat.parts.length], tx.get(plan)));

@@ -51,11 +51,9 @@ final class Forwarder {
         () ->
             request instanceof Request.Reserve
                 && context.now() - session.heardMicros > SILENT_MICROS;
-    long turnMicros =
-        request instanceof Request.Reserve
-            ? session.turns.usualMicros()
-            : 0;
-    new Forwarded(session.link.principal(), request, turnMicros, () -> session.closed, isHeldBack, then)
+    long turnMicros = request instanceof Request.Reserve ? session.turns.usualMicros() : 0;
+    new Forwarded(
+            session.link.principal(), request, turnMicros, () -> session.closed, isHeldBack, then)
         .begin();
   }
 

@@ -40,8 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  *
- * <p>A <em>slow</em> request, of a distant or long update or of a workstation that {@linkplain TurnLimits lags}, waits outside that order until it is
- * {@linkplain SlowAdmission admitted} to its head.
+ * <p>A <em>slow</em> request, of a distant or long update or of a workstation that {@linkplain
+ * TurnLimits lags}, waits outside that order until it is {@linkplain SlowAdmission admitted} to its
+ * head.
  *
  * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
  * #keepPlace keeps its place}, and holds its objects from its turn until it has come again.
@@ -123,7 +124,8 @@ final class Reservations {
       reservation.limitMicros = micros(request.limitMillis());
       // A client that calls its update slow knows better what that needs.
       limits.impose(reservation, request.slowMillis() > 0 && reservation.isSlow() ? 0 : turnMicros);
-      reservation.limitMicros = Math.min(reservation.limitMicros, micros(Limits.RESERVATION_LIFE_MILLIS));
+      reservation.limitMicros =
+          Math.min(reservation.limitMicros, micros(Limits.RESERVATION_LIFE_MILLIS));
       reservation.strictLimitMicros = reservation.limitMicros;
       if (reservation.isSlow()) {
         reservation.limitMicros =

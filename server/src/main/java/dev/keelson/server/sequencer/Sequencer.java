@@ -375,7 +375,11 @@ final class Sequencer {
               : carryOut(from, new Forward(forward.call(), forward.principal(), ticketed.change()));
       case Request.Reserve reserve -> {
         reservations.reserve(
-            name, from, reserve, forward.turnMicros(), granted -> answerReserve(from, forward.call(), reserve, granted));
+            name,
+            from,
+            reserve,
+            forward.turnMicros(),
+            granted -> answerReserve(from, forward.call(), reserve, granted));
         yield null;
       }
       case Request.Register _ -> {

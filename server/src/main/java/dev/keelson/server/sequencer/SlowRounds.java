@@ -18,7 +18,9 @@ final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
   private static final int PAUSE_LENGTHS = 2;
 
-  /** The same after a workstation that lags. Writers who wait for each change need that to catch up. */
+  /**
+   * The same after a workstation that lags. Writers who wait for each change need that to catch up.
+   */
   private static final int LAGGING_PAUSE_LENGTHS = 3;
 
   /** A longer round counts as this long, so that one long update does not stall distant offices. */
@@ -110,7 +112,10 @@ final class SlowRounds {
       request.wasInTheWay = false;
       inTheWay.remove(request);
       long length = Math.min(now - request.admittedMicros, LONGEST_ROUND_MICROS);
-      long pauseMicros = Math.min((request.lags ? LAGGING_PAUSE_LENGTHS : PAUSE_LENGTHS) * length, PAUSE_LENGTHS * LONGEST_ROUND_MICROS);
+      long pauseMicros =
+          Math.min(
+              (request.lags ? LAGGING_PAUSE_LENGTHS : PAUSE_LENGTHS) * length,
+              PAUSE_LENGTHS * LONGEST_ROUND_MICROS);
       pauseEndMicros = Math.max(pauseEndMicros, now + pauseMicros);
       earliestPauseEndMicros = Math.max(earliestPauseEndMicros, now + length);
     }

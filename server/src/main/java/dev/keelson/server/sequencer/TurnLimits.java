@@ -68,7 +68,9 @@ final class TurnLimits {
       request.lags = true;
       request.limitMicros = Math.max(usualMicros + turnMicros, (long) (GROWTH * overrunMicros));
       request.slowMicros = request.limitMicros;
-    } else if (usualMicros > 0 && overrunMicros == 0 && (request.isQuickAndOnlyReads() || (request.defers && !request.isSlow()))) {
+    } else if (usualMicros > 0
+        && overrunMicros == 0
+        && (request.isQuickAndOnlyReads() || (request.defers && !request.isSlow()))) {
       request.limitMicros = Math.min(request.limitMicros, usualMicros + 2 * turnMicros);
     }
   }

@@ -91,7 +91,8 @@ class MixedReservationsTest {
       reservations.reserve(
           "ann",
           1,
-          request, 0,
+          request,
+          0,
           granted -> {
             assertThat(granted).isTrue();
             commitMicros = host.now + millis * 1000;

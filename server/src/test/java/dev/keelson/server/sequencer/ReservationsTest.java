@@ -304,7 +304,8 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(
-            1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true, 0), 0,
+            1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true, 0),
+        0,
         ok -> granted.add(ok ? 1L : -1));
     reservations.step();
     writeDeferring(2, PLAN);
@@ -660,7 +661,8 @@ class ReservationsTest {
           reservations.reserve(
               "ann",
               1,
-              request, 0,
+              request,
+              0,
               ok -> {
                 assertThat(ok).isTrue();
                 request
@@ -709,7 +711,8 @@ class ReservationsTest {
     reservations.reserve(
         "bob",
         2,
-        request(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT), 0,
+        request(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT),
+        0,
         ok -> granted.add(ok ? 2L : -1L));
     reservations.onGatewayLost(3);
     reservations.step();
@@ -802,7 +805,8 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(
-            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), defers, false, 100), 0,
+            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), defers, false, 100),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -815,7 +819,8 @@ class ReservationsTest {
     reservations.reserve(
         "ann",
         1,
-        new Request.Reserve(id, shared, exclusive, 100, limit, List.of(), false, false, 100), 0,
+        new Request.Reserve(id, shared, exclusive, 100, limit, List.of(), false, false, 100),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -836,7 +841,8 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(
-            id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true), 0,
+            id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }

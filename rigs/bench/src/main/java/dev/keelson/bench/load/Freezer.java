@@ -67,10 +67,7 @@ final class Freezer implements CheckedTransaction.Compute {
   private static void signal(String script, String argument) {
     String pid = Long.toString(ProcessHandle.current().pid());
     try {
-      new ProcessBuilder("sh", "-c", script, pid, argument)
-          .start()
-          .onExit()
-          .join();
+      new ProcessBuilder("sh", "-c", script, pid, argument).start().onExit().join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
