@@ -305,6 +305,7 @@ class ReservationsTest {
         1,
         new Request.Reserve(
             1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true, 0),
+        0,
         ok -> granted.add(ok ? 1L : -1));
     reservations.step();
     writeDeferring(2, PLAN);
@@ -661,6 +662,7 @@ class ReservationsTest {
               "ann",
               1,
               request,
+              0,
               ok -> {
                 assertThat(ok).isTrue();
                 request
@@ -710,6 +712,7 @@ class ReservationsTest {
         "bob",
         2,
         request(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT),
+        0,
         ok -> granted.add(ok ? 2L : -1L));
     reservations.onGatewayLost(3);
     reservations.step();
@@ -803,6 +806,7 @@ class ReservationsTest {
         1,
         new Request.Reserve(
             id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), defers, false, 100),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -816,6 +820,7 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(id, shared, exclusive, 100, limit, List.of(), false, false, 100),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -837,13 +842,14 @@ class ReservationsTest {
         1,
         new Request.Reserve(
             id, ObjectSet.EMPTY, ObjectSet.of(objects), 0, NO_LIMIT, List.of(), true),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
 
   private void reserve(long id, ObjectSet shared, ObjectSet exclusive, long hold, long limit) {
     reservations.reserve(
-        "ann", 1, request(id, shared, exclusive, hold, limit), ok -> granted.add(ok ? id : -1));
+        "ann", 1, request(id, shared, exclusive, hold, limit), 0, ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
 
