@@ -59,9 +59,10 @@ public final class AdminClient implements Admin {
     return new AdminClient(options, platform);
   }
 
-  /** Has the first call go to this node, if it can be reached. */
+  /** Has its calls go to this node, while that serves. */
   public AdminClient startingAt(String address) {
     client.session.startAt(address);
+    client.session.declineReferrals();
     return this;
   }
 

@@ -1,5 +1,8 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.ClientOptions;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -154,6 +157,20 @@ final class ChoiceOfGatewayTest {
 
     previewed.remove(scene.leader().id());
     assertThat(previewed).isNotEmpty().isSubsetOf(gateways().stream().map(Machine::id).toList());
+  }
+
+  @Test
+  void theConnectionsOfARestoreStaySpreadOverALargeCluster() {
+    startReading(20);
+    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+
+    for (String node : all) {
+      Workstation worker = scene.cluster.addWorkstation();
+      var _ = worker.call(() -> AdminClient.connect(ClientOptions.of(all), worker).startingAt(node).describe());
+    }
+    scene.world.run(5 * SECONDS);
+
+    assertThat(gateways()).hasSize(all.length);
   }
 
   private static long[] createPage(Transaction tx) {

@@ -31,12 +31,14 @@ final class KnownGateways {
   private int backoffs;
 
   private boolean drawn;
+  private boolean declinesReferrals;
   private long stayNanos;
   private long stayUntilNanos;
 
   KnownGateways(Platform platform, List<String> given) {
     this.platform = platform;
     this.given = given;
+    declinesReferrals = given.size() == 1;
     stayUntilNanos = platform.nanoTime();
     arrange(List.of(), null);
   }
@@ -45,6 +47,10 @@ final class KnownGateways {
     drawn = true;
     order.remove(address);
     order.addFirst(address);
+  }
+
+  void declineReferrals() {
+    declinesReferrals = true;
   }
 
   void turnTo(String address) {
@@ -108,7 +114,7 @@ final class KnownGateways {
    * one address has made its choice.
    */
   boolean takesReferral(boolean isUrgent) {
-    boolean takes = given.size() > 1 && (isUrgent || platform.nanoTime() - stayUntilNanos >= 0);
+    boolean takes = !declinesReferrals && (isUrgent || platform.nanoTime() - stayUntilNanos >= 0);
     if (takes) {
       long now = platform.nanoTime();
       boolean hadSettled = now - stayUntilNanos > LONGEST_STAY_NANOS;

@@ -152,6 +152,13 @@ public final class Session {
     }
   }
 
+  /** For bulk transfers, which would fill the few gateways that a large cluster refers all to. */
+  public void declineReferrals() {
+    try (var held = lock()) {
+      gateways.declineReferrals();
+    }
+  }
+
   public void addParticipant(Participant participant) {
     try (var held = lock()) {
       participants.add(participant);

@@ -85,6 +85,7 @@ final class PageLoader {
     try {
       while (connections.size() < CONNECTIONS) {
         connections.add(Database.connect(options.withName("loader-" + connections.size())));
+        ((Client) connections.getLast()).session.declineReferrals();
       }
       allocate(connections);
       fillPieces(connections);
