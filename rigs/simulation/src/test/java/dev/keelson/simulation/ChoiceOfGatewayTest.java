@@ -1,19 +1,19 @@
 package dev.keelson.simulation;
 
-import dev.keelson.simulation.world.Workstation;
-import dev.keelson.client.internal.AdminClient;
-import dev.keelson.client.ClientOptions;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Program;
 import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Workstation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -166,7 +166,9 @@ final class ChoiceOfGatewayTest {
 
     for (String node : all) {
       Workstation worker = scene.cluster.addWorkstation();
-      var _ = worker.call(() -> AdminClient.connect(ClientOptions.of(all), worker).startingAt(node).describe());
+      var _ =
+          worker.call(
+              () -> AdminClient.connect(ClientOptions.of(all), worker).startingAt(node).describe());
     }
     scene.world.run(5 * SECONDS);
 
