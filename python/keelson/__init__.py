@@ -1,6 +1,6 @@
 """Transactions on a Keelson database. The reference is python/README.md."""
 
-from ._database import Aborted, Committed, Database, Unknown, connect
+from ._database import Aborted, Committed, Database, LostCommits, Unknown, connect
 from ._errors import (
     AccessDeniedError,
     BridgeError,
@@ -56,6 +56,7 @@ __all__ = [
     "LimitExceededError",
     "LocalDateTime",
     "LockedError",
+    "LostCommits",
     "NoSuchObjectError",
     "OffsetDateTime",
     "OverloadedError",

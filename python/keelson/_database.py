@@ -1,6 +1,8 @@
 """A connection to a cluster."""
 
 import atexit
+import contextlib
+import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -11,6 +13,7 @@ from typing import Any, Self, TypeVar
 from ._binding import objects_of
 from ._codec import Json
 from ._copies import Copies, budget_beside
+from ._errors import BridgeError
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
 from ._misfits import FORCED_MEND
@@ -40,6 +43,14 @@ class Aborted:
 @dataclass(frozen=True)
 class Unknown:
     """The cluster does not remember it."""
+
+
+@dataclass(frozen=True)
+class LostCommits:
+    """A take-over lost the connection's commits after `last_kept`, through `last_lost`."""
+
+    last_kept: int
+    last_lost: int
 
 
 class Database:
@@ -116,6 +127,21 @@ class Database:
     def await_second_site(self, commit: int) -> None:
         """Waits until a take-over would keep the commit, or raises `CommitLostError`."""
         self._pipe.call("awaitSecondSite", commit=commit)
+
+    def on_lost_commits(self, listener: Callable[[LostCommits], object]) -> None:
+        """Tells the listener, on a thread of its own, when a take-over has lost commits of ours.
+
+        It also hears of losses found before this call, and with a cache file of the last run's.
+        """
+
+        def listen() -> None:
+            with contextlib.suppress(BridgeError):  # The connection has ended.
+                for known in itertools.count():
+                    answer = self._pipe.call("lostCommits", known=known)
+                    loss = LostCommits(answer["lastKept"], answer["lastLost"])
+                    threading.Thread(target=listener, args=(loss,), daemon=False).start()
+
+        threading.Thread(target=listen, name="keelson-lost-commits", daemon=True).start()
 
     def stats(self) -> dict[str, int]:
         """The counters of Java's `ClientStats`, by name."""

@@ -7,6 +7,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, make_dataclass
 from pathlib import Path
+from queue import SimpleQueue
 from unittest import mock
 
 import keelson
@@ -274,6 +275,18 @@ class SecondSiteTest(unittest.TestCase):
         commit = db.write(lambda tx: tx.create(Count(0)))
         with self.assertRaisesRegex(keelson.KeelsonError, "has no second site"):
             db.await_second_site(commit)
+
+    def test_a_listener_hears_each_loss_and_does_not_keep_the_connection_open(self):
+        told = SimpleQueue()
+        db = keelson.connect(ADDRESSES[0])
+        losses = [{"lastKept": 5, "lastLost": 7}, {"lastKept": 20, "lastLost": 21}]
+        call = db._pipe.call
+        db._pipe.call = lambda op, known: losses[known] if known < 2 else call(op, known=known)
+        db.on_lost_commits(told.put)
+        self.assertEqual(
+            {told.get(), told.get()}, {keelson.LostCommits(5, 7), keelson.LostCommits(20, 21)}
+        )
+        db.close()
 
 
 class DyingBridgeTest(unittest.TestCase):

@@ -43,6 +43,7 @@ public final class Bridge {
 
   private final Map<Long, RemoteBody> transactions = new ConcurrentHashMap<>();
   private final Map<Long, PolledWatch> watches = new ConcurrentHashMap<>();
+  private final LossCalls losses = new LossCalls();
   private @Nullable Keelson connection;
 
   Bridge(Pipe pipe) {
@@ -156,6 +157,7 @@ public final class Bridge {
                 db.awaitSecondSite(call.number("commit"));
                 return Json.object();
               });
+      case "lostCommits" -> losses.ask(call.number("known"), MOST_OPEN, loss -> pipe.send(call, loss));
       case "stats" -> pipe.send(call, Json.MAPPER.valueToTree(db.stats()));
       default ->
           throw new IllegalArgumentException(
@@ -228,6 +230,7 @@ public final class Bridge {
               .formatted(ReleaseNumber.CURRENT, VERSION, call.number("version")));
     }
     connection = Keelson.connect(options(call));
+    connection.onLostCommits(losses::onLoss);
     return Json.object().put("version", VERSION).put("release", ReleaseNumber.CURRENT.toString());
   }
 

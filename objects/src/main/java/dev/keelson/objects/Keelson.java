@@ -362,7 +362,7 @@ public final class Keelson implements AutoCloseable {
   }
 
   /**
-   * Tells the listener when a take-over has lost commits that this workstation had seen.
+   * Tells the listener when a take-over has lost commits of this workstation.
    *
    * @see Database#onLostCommits
    */

@@ -86,10 +86,7 @@ public sealed interface TakeOverPlan {
             "Most of nodes %s must take part, since they have shard %d.".formatted(copies, shard));
       }
       if (!(furthestWith(shard, site) instanceof MirrorState holder)) {
-        return new Objection(
-            ("No mirror has all of shard %d, since they were still copying it. Bring the main site"
-                    + " back, or restore a backup, or run `keelson salvage` on the nodes' folders.")
-                .formatted(shard));
+        return withoutFurthest(site, shard);
       }
       candidate = byLog().compare(holder, candidate) < 0 ? holder : candidate;
     }
@@ -103,6 +100,17 @@ public sealed interface TakeOverPlan {
             candidate,
             site.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
             site.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow());
+  }
+
+  /** Nodes that copy after an outage know of shards that those with the last cut never had. */
+  private static TakeOverPlan withoutFurthest(List<MirrorState> site, int shard) {
+    List<MirrorState> earlier = site.stream().filter(one -> one.shards().size() <= shard).toList();
+    return ofSite(earlier) instanceof Ready ready
+        ? ready
+        : new Objection(
+            ("No mirror has all of shard %d, since they were still copying it. Bring the main site"
+                    + " back, or restore a backup, or run `keelson salvage` on the nodes' folders.")
+                .formatted(shard));
   }
 
   private static @Nullable MirrorState furthestWith(int shard, List<MirrorState> site) {

@@ -48,13 +48,17 @@ final class TwoSites {
   }
 
   Machine addMirror() {
+    return addMirror("");
+  }
+
+  Machine addMirror(String zone) {
     Machine added = cluster.addMachine();
     second.add(added);
     acrossTheLink((from, to) -> cluster.network().delay(from, to, roundTripMicros / 2));
     added.start();
     operate(
         admin -> {
-          admin.addMirror(added.id(), added.address(), "");
+          admin.addMirror(added.id(), added.address(), zone);
           return 0;
         });
     return added;

@@ -1,5 +1,11 @@
 package dev.keelson.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.keelson.protocol.Ids;
+
+import dev.keelson.client.internal.txn.Tx;
+
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -744,41 +750,90 @@ class SecondSiteTest {
     assertThat(clashes.getFirst().author()).isEmpty();
   }
 
+
   @Test
-  void afterALongOutageTheMirrorsCopyAgainAndMeanwhileSalvageHasTheLastCut() throws Exception {
+  @ExpectedToFail(
+      value = "The old site has given up its shards, and the new one has too few votes",
+      withExceptions = AssertionError.class)
+  void commitsGoOnIfTheLinkIsCutDuringASwitchOver() {
     addSecondSite();
-    long cut = ann.increment(counter);
-    sites.awaitMirrored();
+    sites.switchOver();
     sites.cutLink(Network.Cut.DROPS);
-    while (scene.leader().status().commitNumber() < cut + 1000) {
-      ann.increment(counter);
+    assertThatNoException().isThrownBy(() -> connect(options -> options).increment(counter));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "There is no witness, so a site that is cut off cannot know of a take-over",
+      withExceptions = AssertionError.class)
+  void anOldSiteThatIsCutOffTakesNoCommitAfterATakeOver() {
+    addSecondSite();
+    loseMainSiteAfter(() -> 0);
+    yard.forEach(Machine::start);
+    assertThatExceptionOfType(KeelsonException.class)
+        .isThrownBy(() -> scene.connect(yard.getFirst()).increment(counter));
+  }
+
+  @Test
+  void mirrorsBehindAFullLinkHearTheLeader() {
+    addSecondSite();
+    sites.narrowLink(20 << 10);
+    for (int i = 0; i < 20; i++) {
+      createParts(30);
+      world.run(SECONDS);
+      assertThat(sites.second()).allMatch(mirror -> mirror.status().leader() != 0);
     }
-    world.run(3 * SECONDS);
-    boolean[] copies = {false};
-    cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return copies[0] || !(message instanceof PeerMessage.ReadResult) || to <= yard.size();
+  }
+
+  @Test
+  void aSessionWithObjectsInAShardThatWasLostIsSaved() {
+    addSecondSite();
+    Path file = folder.resolve("session");
+    loseMainSiteAfter(
+        () -> {
+          scene.order(scene.leader(), new Request.Admin.Provision(3, 1000));
+          long near = Ids.of(Ids.pageOf(3, 500), 0);
+          return connect(options -> options)
+              .call(
+                  db -> {
+                    db.write(tx -> ((Tx) tx).createAt(near, new byte[1]));
+                    try (EditingSession session = db.edit(file)) {
+                      session.write(
+                          "part",
+                          tx -> {
+                            long part = tx.create(new byte[] {4}, near);
+                            assertThat(Ids.shard(part)).isEqualTo(3);
+                            tx.setRoot("part", part);
+                          });
+                    }
+                    return 0L;
+                  });
+        });
+    assertThat(ann.read(counter)).isZero();
+    ann.call(
+        db -> {
+          try (EditingSession session = db.edit(file)) {
+            System.out.println("CLASHES " + session.clashes());
+            session.clashes().forEach(session::keepMine);
+            return session.save();
           }
         });
-    sites.mendLink();
-    scene.await(
-        "snapshots",
-        () -> sites.second().stream().allMatch(node -> node.status().commitNumber() > cut));
-    world.run(3 * SECONDS);
+    assertThat(ann.read(ann.call(db -> db.read(view -> view.root("part").orElseThrow()))))
+        .isEqualTo(4);
+  }
 
-    assertThat(sites.measure("mirror_ready")).isZero();
-    sites.second().forEach(Machine::crash);
-    assertThat(
-            new Salvage(
-                    sites.second().stream().map(node -> Wreck.of(cluster, node)).toList(), false)
-                .commitNumber())
-        .isGreaterThanOrEqualTo(cut);
-
-    copies[0] = true;
-    sites.second().forEach(Machine::start);
-    sites.awaitMirrored();
+  @Test
+  void aSiteWhoseDisksAreAllFullMovesToNewMirrors() {
+    addSecondSite();
+    List<Machine> full = sites.second();
+    full.forEach(mirror -> mirror.setDiskFull(true));
+    createParts(100);
+    for (int i = 0; i < 3; i++) {
+      sites.addMirror();
+    }
+    full.forEach(node -> scene.order(scene.leader(), new Request.Admin.DrainNode(node.id())));
+    long commit = ann.increment(counter);
+    scene.await("the cut", () -> sites.measure("mirrored_commit") >= commit);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.server.mirror;
 
+import java.util.stream.IntStream;
+
 import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.MirrorLimits;
@@ -38,7 +40,7 @@ final class Mirror {
   /** By shard, the last commit whose values could not be had. Its replica must mend that. */
   private final Int2LongOpenHashMap goneThrough = new Int2LongOpenHashMap();
 
-  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, false);
+  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, false, true, false);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -139,6 +141,16 @@ final class Mirror {
         counted.toLongArray());
   }
 
+  private boolean copies(Held held) {
+    Topology topology = tail.held().topology;
+    return !context.host().diskIsFull()
+        && IntStream.range(0, topology.mirrorShards().size())
+            .anyMatch(
+                shard ->
+                    topology.mirrorShards().get(shard).replicas().contains(context.node())
+                        && !held.has(shard));
+  }
+
   private void onGone(Want want) {
     goneThrough.mergeLong(want.shard, want.decision.number(), Math::max);
     whole.clear(want.shard);
@@ -164,9 +176,11 @@ final class Mirror {
                 ? MirrorLimits.IDLE_REPORT_MICROS
                 : REPORT_MICROS_PER_NODE * nodes.size());
     if (context.now() >= dueMicros) {
+      boolean waits = raft.defersSnapshot();
       boolean fetches =
-          raft.leader() != 0 && !context.host().diskIsFull() && fetcher.reachesMainSite();
-      reported = new MirrorProgress(feed.identity(), held(), fetches);
+          raft.leader() != 0 && !waits && !context.host().diskIsFull() && fetcher.reachesMainSite();
+      Held held = held();
+      reported = new MirrorProgress(feed.identity(), held, fetches, copies(held), waits);
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;

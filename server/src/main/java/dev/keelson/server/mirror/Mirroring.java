@@ -59,6 +59,9 @@ public final class Mirroring {
     sources = new Sources(context, feed, site);
     cut = new CutWatch(context, raft, feed, site);
     takeOver = new TakeOverSteps(parts, this::held);
+    CopyOrder order = new CopyOrder(context.node(), site);
+    raft.takeSnapshotsIf(
+        index -> mirror == null || order.mayJumpTo(index, feed.ledger().topology().mirrors()));
     followRole();
   }
 
@@ -134,7 +137,9 @@ public final class Mirroring {
 
   /** In words that follow the node's name. */
   public List<String> waiting() {
-    if (raft.leader() != 0) {
+    if (raft.defersSnapshot()) {
+      return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
+    } else if (raft.leader() != 0) {
       return List.of();
     } else if (takeOver.hasLeftMainSite()) {
       return List.of(

@@ -41,6 +41,23 @@ final class SiteProgress {
     sinceMicros = context.now();
   }
 
+  /** Whether the others have given up waiting for a silent node. */
+  boolean isExcused(int node) {
+    long lastMicros = heard.get(node) instanceof Heard last ? last.micros : sinceMicros;
+    return context.now() - Math.max(sinceMicros, lastMicros) >= MirrorLimits.EXCUSED_MICROS;
+  }
+
+  @Nullable MirrorProgress last(int node) {
+    return heard.get(node) instanceof Heard last ? last.progress : null;
+  }
+
+  /** Whether a node keeps a state that this one has left behind. See {@link CopyOrder}. */
+  boolean isLeftBehind(int node) {
+    return last(node) instanceof MirrorProgress progress
+        && progress.waits()
+        && progress.held().index() < raft.appliedIndex();
+  }
+
   /** The node's report, unless that is stale. */
   @Nullable MirrorProgress fresh(int node) {
     return heard.get(node) instanceof Heard last
@@ -81,11 +98,8 @@ final class SiteProgress {
     for (int shard = 0; shard < shards.size(); shard++) {
       whole.clear();
       for (int node : shards.get(shard).replicas()) {
-        Heard last = heard.get(node);
-        Held held = last == null ? Held.NOTHING : last.progress.held();
-        long silence =
-            context.now() - Math.max(sinceMicros, last == null ? sinceMicros : last.micros);
-        if (held.has(shard) && silence < MirrorLimits.EXCUSED_MICROS) {
+        Held held = last(node) instanceof MirrorProgress progress ? progress.held() : Held.NOTHING;
+if (held.has(shard) && !isExcused(node) && !isLeftBehind(node)) {
           whole.add(held);
         }
       }

@@ -43,6 +43,11 @@ final class Sources implements ShardReader.MirrorSources {
     return feederOf(shard, feed.ledger().topology()) == context.node();
   }
 
+  @Override
+  public boolean isLeftBehind(int node) {
+    return site.isLeftBehind(node);
+  }
+
   /** Another node of this site that has, or is to get, the values of this entry; or 0. */
   int neighbourFor(int shard, Tail.Entry entry) {
     int holder = holderOf(shard, entry.index);
@@ -76,6 +81,7 @@ final class Sources implements ShardReader.MirrorSources {
     for (int node : mirrorsOf(shard, feed.ledger().topology())) {
       if (node != context.node()
           && !isSuspected(node)
+          && !isLeftBehind(node)
           && site.fresh(node) instanceof MirrorProgress progress
           && progress.held().index() >= index
           && shard < progress.held().shards()

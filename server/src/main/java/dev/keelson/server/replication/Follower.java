@@ -1,5 +1,9 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.wire.LogSnapshot;
+
+import org.jspecify.annotations.Nullable;
+
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.limits.RaftLimits;
@@ -37,6 +41,9 @@ final class Follower {
    * it.
    */
   private long admitIndex = Long.MAX_VALUE;
+
+  /** A snapshot that has arrived, and that the node may not take yet. */
+  @Nullable LogSnapshot deferred;
 
   Follower(int leader, RaftLog log) {
     this.leader = leader;

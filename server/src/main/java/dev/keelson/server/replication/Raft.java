@@ -1,5 +1,7 @@
 package dev.keelson.server.replication;
 
+import java.util.function.LongPredicate;
+
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.host.VoterNote;
@@ -140,6 +142,9 @@ public final class Raft {
 
   /** Says whether this node may follow a sender into a later era. */
   private IntPredicate joinsTakeOver = _ -> false;
+
+  /** Says whether this node may give up its state for the snapshot at an index. */
+  private LongPredicate takesSnapshot = _ -> true;
 
   /** Whether a take-over has left this node behind. It then takes part in nothing. */
   private boolean isSuperseded;
@@ -346,6 +351,15 @@ public final class Raft {
     joinsTakeOver = sender;
   }
 
+  public void takeSnapshotsIf(LongPredicate index) {
+    takesSnapshot = index;
+  }
+
+  /** Whether it needs the leader's snapshot, and may not take it yet. */
+  public boolean defersSnapshot() {
+    return following != null && following.deferred != null;
+  }
+
   /** Only for a node whose whole log is committed. Its acknowledgements are held back too. */
   public void holdBack(boolean holds) {
     isHeldBack = holds;
@@ -483,6 +497,9 @@ public final class Raft {
         campaign(Election.preVote(term, context.randomId(), log.voters()));
       }
     }
+    if (following != null && following.deferred instanceof LogSnapshot snapshot) {
+      offer(following, snapshot);
+    }
     long extra = leading == null ? 0 : leading.extraLogWeight();
     log.trim(appliedIndex, context.tuning().retainedLogBytes() + extra);
   }
@@ -604,8 +621,8 @@ public final class Raft {
       return;
     }
     Follower follower = follow(from, append.term());
-    if (follower == null) {
-      return;
+    if (follower == null || follower.deferred != null) {
+      return; // A refusal would only bring another snapshot.
     }
     if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
       if (!isHeldBack) {
@@ -630,16 +647,23 @@ public final class Raft {
     if (piece.index() > commitIndex
         && !log.holds(piece.index(), piece.term())
         && follower.incoming().add(piece) instanceof LogSnapshot snapshot) {
-      restore(snapshot);
-      log.write(snapshot);
+      offer(follower, snapshot);
     }
     if (piece.index() >= commitIndex && log.holds(piece.index(), piece.term())) {
       commitIndex = piece.index();
       follower.match(piece.index(), context.now());
     }
     int received =
-        piece.index() <= commitIndex ? piece.length() : follower.incoming().received(piece.index());
+        piece.index() <= commitIndex || follower.deferred != null ? piece.length() : follower.incoming().received(piece.index());
     context.send(from, new Installing(machine.identity(), log.term(), piece.index(), received));
+  }
+
+  private void offer(Follower follower, LogSnapshot snapshot) {
+    follower.deferred = takesSnapshot.test(snapshot.index()) ? null : snapshot;
+    if (follower.deferred == null) {
+      restore(snapshot);
+      log.write(snapshot);
+    }
   }
 
   private void restore(LogSnapshot snapshot) {

@@ -61,6 +61,9 @@ public final class ShardReader implements HistorySources {
 
     /** Whether it is this node's turn to get the shard from the main site. */
     boolean feeds(int shard);
+
+    /** Whether a node of this site has nothing as late as what this one has applied. */
+    boolean isLeftBehind(int node);
   }
 
   private final AgentContext context;
@@ -193,6 +196,7 @@ public final class ShardReader implements HistorySources {
         nodes.clear();
       }
       nodes.addAll(0, holders(topology.mirrors(), shard, query));
+      nodes.removeIf(mirror::isLeftBehind);
     }
     nodes.removeAll(unasked);
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);

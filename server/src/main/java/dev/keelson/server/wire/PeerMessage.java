@@ -406,10 +406,12 @@ public sealed interface PeerMessage {
    * A mirror node's word to the others of its site, and to the leader.
    *
    * @param fetches whether it can get values from the main site, as far as it knows
+   * @param copies whether it lacks part of a shard, and has room for it
+   * @param waits whether the leader's log has left it behind, and it keeps its state for now
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
-  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches)
+  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches, boolean copies, boolean waits)
       implements OfMirrors {}
 
   /**

@@ -1,0 +1,87 @@
+package dev.keelson.server.mirror;
+
+import dev.keelson.protocol.MirrorState.Held;
+
+import dev.keelson.server.wire.PeerMessage.MirrorProgress;
+
+import dev.keelson.server.wire.Topology;
+
+import java.util.stream.IntStream;
+
+import java.util.Objects;
+
+import java.util.LinkedHashMap;
+
+import java.util.ArrayList;
+
+import java.util.Map;
+
+import java.util.List;
+
+/**
+ * Keeps a site able to take over while it copies what it has missed. A node that takes a snapshot
+ * of the log has no whole shard until its copy ends. So a <em>first group</em> with one mirror of
+ * each shard goes ahead, while the others keep the last cut, and those then copy from it.
+ *
+ * <p>The group is one zone, or one node that has none. If no such group leaves most of the site and
+ * most mirrors of each shard behind, all nodes copy at once.
+ */
+final class CopyOrder {
+  private final int self;
+  private final SiteProgress site;
+
+  CopyOrder(int self, SiteProgress site) {
+    this.self = self;
+    this.site = site;
+  }
+
+  /** Whether this node may give up its state for the snapshot at this index. */
+  boolean mayJumpTo(long index, Topology second) {
+    List<Integer> first = firstGroup(second);
+    return first.contains(self)
+        || first.stream().allMatch(node -> hasEndedCopy(node, index))
+        || isWholeAt(index, second);
+  }
+
+  private boolean hasEndedCopy(int node, long index) {
+    return site.last(node) instanceof MirrorProgress progress
+        && !progress.copies()
+        && progress.held().index() >= index;
+  }
+
+  private boolean isWholeAt(long index, Topology second) {
+    List<Held> ahead =
+        second.nodes().stream()
+            .map(node -> site.fresh(node.id()))
+            .filter(Objects::nonNull)
+            .map(MirrorProgress::held)
+            .filter(held -> held.index() >= index)
+            .toList();
+    return !ahead.isEmpty()
+        && IntStream.range(0, ahead.getFirst().shards())
+            .allMatch(shard -> ahead.stream().anyMatch(held -> held.has(shard)));
+  }
+
+  private List<Integer> firstGroup(Topology second) {
+    Map<Object, List<Integer>> zones = new LinkedHashMap<>();
+    for (Topology.Node node : second.nodes()) {
+      Object zone = node.zone().isEmpty() ? node.id() : node.zone();
+      zones.computeIfAbsent(zone, _ -> new ArrayList<>()).add(node.id());
+    }
+    return zones.values().stream()
+        .filter(group -> canGoFirst(group, second))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private boolean canGoFirst(List<Integer> group, Topology second) {
+    return 2 * group.size() < second.nodes().size()
+        && group.stream().noneMatch(site::isExcused)
+        && second.shards().stream()
+            .allMatch(
+                shard -> {
+                  long ahead = shard.replicas().stream().filter(group::contains).count();
+                  return ahead > 0 && shard.replicas().size() - ahead >= shard.majority();
+                });
+  }
+}
