@@ -12,6 +12,7 @@ public final class ConflictException extends KeelsonException {
   private final String advice;
   private final String type;
   private final transient @Nullable Object key;
+  private final transient @Nullable IndexOfTable index;
   private final @Nullable String author;
 
   public ConflictException(long id, long versionRead, long currentVersion) {
@@ -19,7 +20,7 @@ public final class ConflictException extends KeelsonException {
   }
 
   public ConflictException(long id, long versionRead, long currentVersion, String advice) {
-    this(id, versionRead, currentVersion, advice, "", Optional.empty(), Optional.empty());
+    this(id, versionRead, currentVersion, advice, "", Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   private ConflictException(
@@ -28,12 +29,13 @@ public final class ConflictException extends KeelsonException {
       long currentVersion,
       String advice,
       String type,
+      Optional<IndexOfTable> index,
       Optional<Object> key,
       Optional<String> author) {
     super(
         "%s was read at version %d, but %s has replaced it. %s"
             .formatted(
-                capitalized(subject(id, type, key)),
+                capitalized(subject(id, type, index, key)),
                 versionRead,
                 commit(currentVersion, author),
                 advice));
@@ -42,13 +44,14 @@ public final class ConflictException extends KeelsonException {
     this.currentVersion = currentVersion;
     this.advice = advice;
     this.type = type;
+    this.index = index.orElse(null);
     this.key = key.orElse(null);
     this.author = author.orElse(null);
   }
 
   /** The same conflict, with what has been found out about it. */
-  public ConflictException naming(String type, Optional<Object> key, Optional<String> author) {
-    var named = new ConflictException(id, versionRead, currentVersion, advice, type, key, author);
+  public ConflictException naming(String type, Optional<IndexOfTable> index, Optional<Object> key, Optional<String> author) {
+    var named = new ConflictException(id, versionRead, currentVersion, advice, type, index, key, author);
     named.setStackTrace(getStackTrace());
     if (getCause() != null) {
       named.initCause(getCause());
@@ -76,6 +79,11 @@ public final class ConflictException extends KeelsonException {
     return type;
   }
 
+  /** The table and its index, if the object is a node of one. */
+  public Optional<IndexOfTable> index() {
+    return Optional.ofNullable(index);
+  }
+
   /** In an index or a set, a key that the other commit changed. */
   public Optional<Object> key() {
     return Optional.ofNullable(key);
@@ -86,14 +94,14 @@ public final class ConflictException extends KeelsonException {
     return Optional.ofNullable(author);
   }
 
-  static String subject(long id, String type, Optional<Object> key) {
+  static String subject(long id, String type, Optional<IndexOfTable> index, Optional<Object> key) {
     if (type.equals(Roots.TYPE) && key.isPresent()) {
       return "the root \"" + key.get() + '"';
     }
-    String object = (type.isEmpty() ? "object" : type) + " " + id;
+    String object = index.map(IndexOfTable::toString).orElse((type.isEmpty() ? "object" : type) + " " + id);
     return key.map(
             known ->
-                "key " + (known instanceof String ? "\"" + known + '"' : known) + " of " + object)
+                "key " + (known instanceof String || index.isPresent() ? "\"" + known + '"' : known) + " of " + object)
         .orElse(object);
   }
 

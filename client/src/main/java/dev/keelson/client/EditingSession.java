@@ -54,6 +54,7 @@ public interface EditingSession extends AutoCloseable {
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
    *     empty if the call's timeout passed before it was found.
+   * @param index the table and its index, if the entry is in one and that can still be told
    */
   record Clash(
       Edit edit,
@@ -62,7 +63,8 @@ public interface EditingSession extends AutoCloseable {
       Optional<EntryChange> entry,
       long versionRead,
       long currentVersion,
-      Optional<String> author) {
+      Optional<String> author,
+      Optional<IndexOfTable> index) {
     /** The type of a clash for which {@link #isSavedCopy} holds. */
     public static final String SAVED_COPY = "Saved copy";
 
@@ -97,6 +99,11 @@ public interface EditingSession extends AutoCloseable {
      */
     public static final String UNVERIFIED = "Unverified";
 
+    /** One that is about no table. */
+    public Clash(Edit edit, long id, String type, Optional<EntryChange> entry, long versionRead, long currentVersion, Optional<String> author) {
+      this(edit, id, type, entry, versionRead, currentVersion, author, Optional.empty());
+    }
+
     /**
      * Whether a copy of the session's file has saved the edit. Discard it: that keeps the unsaved
      * edits that rest on it.
@@ -129,7 +136,7 @@ public interface EditingSession extends AutoCloseable {
       return "\"%s\" rests on %s, which %s has changed"
           .formatted(
               edit.label(),
-              ConflictException.subject(id, type, key()),
+              ConflictException.subject(id, type, index, key()),
               ConflictException.commit(currentVersion, author));
     }
   }

@@ -63,6 +63,22 @@ class SessionQueryTest {
   }
 
   @Test
+  void aClashAndAConflictNameTheTableTheKeyAndTheAuthor() {
+    Function<ObjectView, Long> count = view -> fittings.range(view, BY_NUMBER, 0, 9).count();
+    var unused = session.<Long>update("count", count::apply);
+    try (OpenObjectTransaction open = ann.begin()) {
+      fittings.create(open, at(100 + count.apply(open).intValue(), 0, 0));
+      long commit = bob.write(tx -> fittings.create(tx, at(7, 0, 0)));
+      String subject = "ey \"7\" of the index on number of Table<Fitting> " + fittings.id();
+      String author = "commit %d by \"%s\"".formatted(commit, bob.history().commit(commit).author());
+
+      assertThat(session.clashes().getFirst().toString()).contains(subject, author);
+      assertThatThrownBy(session::save).hasMessageContainingAll(subject, author);
+      assertThatThrownBy(open::commit).hasMessageContainingAll(subject, author);
+    }
+  }
+
+  @Test
   void aQueryThatEndsAtAnUnsavedMemberRestsOnNothingBeyondIt() {
     bob.write(tx -> fittings.create(tx, at(900, 0, 0)));
     Ref<Fitting> own = session.update("add", tx -> fittings.create(tx, at(5, 0, 0)));

@@ -1,5 +1,17 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+
+import dev.keelson.client.internal.table.TableDefinition;
+
+import dev.keelson.client.internal.index.KeyRange;
+
+import dev.keelson.client.internal.index.Entry;
+
+import dev.keelson.client.internal.format.Membership;
+
+import dev.keelson.client.IndexOfTable;
+
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
@@ -51,6 +63,10 @@ public final class ConflictAuthors implements AutoCloseable {
   private final Past past;
   private final Map<Long, Optional<String>> authors = new HashMap<>();
 
+
+  /** By the roots of their trees. */
+  private final Map<Long, IndexOfTable> indexes = new HashMap<>();
+
   private boolean isCutOff;
 
   private ConflictAuthors(History history) {
@@ -60,7 +76,7 @@ public final class ConflictAuthors implements AutoCloseable {
 
   /** The same clashes with their types and authors. */
   static List<Clash> name(SessionState state, List<Clash> clashes) {
-    try (ConflictAuthors culprits = new ConflictAuthors(state.history)) {
+    try (ConflictAuthors finder = new ConflictAuthors(state.history)) {
       long[] objects =
           clashes.stream()
               .filter(clash -> clash.entry().isEmpty())
@@ -69,30 +85,30 @@ public final class ConflictAuthors implements AutoCloseable {
               .distinct()
               .toArray();
       Map<Long, String> types =
-          culprits.attempt(() -> culprits.presentTypes(objects, state)).orElse(Map.of());
+          finder.attempt(() -> finder.presentTypes(objects, state)).orElse(Map.of());
       Map<Clash, EntrySearch> searches = new LinkedHashMap<>();
       clashes.forEach(
           clash ->
               clash.entry().ifPresent(entry -> searches.put(clash, new EntrySearch(clash, entry))));
-      culprits.findAuthors(clashes, List.copyOf(searches.values()), state);
+      finder.findAuthors(clashes, List.copyOf(searches.values()), state);
       return clashes.stream()
-          .map(clash -> culprits.name(clash, types, searches.get(clash)))
+          .map(clash -> finder.name(clash, types, searches.get(clash)))
           .toList();
     }
   }
 
-  /** The conflict of an ordinary transaction, with its type, its author and for a leaf a key. */
+  /** The conflict of an ordinary transaction, with its type, its author, its table and its key. */
   public static ConflictException name(History history, ConflictException conflict) {
     if (conflict.author().isPresent() || conflict.currentVersion() <= 0) {
       return conflict;
     }
-    try (ConflictAuthors culprits = new ConflictAuthors(history)) {
+    try (ConflictAuthors finder = new ConflictAuthors(history)) {
       long id = conflict.id();
       long commit = conflict.currentVersion();
-      String type = culprits.typeAround(id, commit);
-      Optional<Object> key = culprits.attempt(() -> culprits.changedKey(id, type, commit));
-      Optional<String> author = culprits.authorOf(commit);
-      return type.isEmpty() && author.isEmpty() ? conflict : conflict.naming(type, key, author);
+      String type = finder.typeAround(id, commit);
+      Optional<Object> key = finder.attempt(() -> finder.changedKey(id, type, commit));
+      Optional<String> author = finder.authorOf(commit);
+      return type.isEmpty() && author.isEmpty() ? conflict : conflict.naming(type, finder.indexOf(id, type, commit), key, author);
     }
   }
 
@@ -114,7 +130,7 @@ public final class ConflictAuthors implements AutoCloseable {
       author = authorOf(commit);
     }
     return new Clash(
-        clash.edit(), clash.id(), type, clash.entry(), clash.versionRead(), commit, author);
+        clash.edit(), clash.id(), type, clash.entry(), clash.versionRead(), commit, author, indexOf(clash.id(), type, commit));
   }
 
   /** Such a clash names the last change of the member, and not of its entry. */
@@ -211,6 +227,35 @@ public final class ConflictAuthors implements AutoCloseable {
       }
       open.removeIf(EntrySearch::isOver);
     }
+  }
+
+  /** The table's index of a node that this commit changed. */
+  private Optional<IndexOfTable> indexOf(long node, String type, long commit) {
+    return type.equals(Membership.NODE)
+        ? Optional.ofNullable(indexes.get(node))
+            .or(() -> attempt(() -> indexAt(node, past.asOf(commit))))
+            .or(() -> attempt(() -> indexAt(node, past.asOf(commit - 1))))
+        : Optional.empty();
+  }
+
+  /** A node does not name its table, but the members in its tree do. */
+  private @Nullable IndexOfTable indexAt(long id, View view) {
+    if (!(view.get(id, StoredForms.installed().nodes(Membership.NODE)) instanceof Node node)) {
+      return null;
+    }
+    long root = node.root() == 0 ? id : node.root();
+    Tree tree = new Tree(view, new IndexId(root, Membership.NODE));
+    if (tree.scan(KeyRange.ALL, true).next() instanceof Entry first
+        && view.get(first.id()) instanceof byte[] member
+        && Membership.tableOf(member) != 0) {
+      long table = Membership.tableOf(member);
+      String type = StoredForms.installed().typeOf(member);
+      for (StoredIndex index : TableDefinition.read(view, table).indexes()) {
+        var name = new IndexOfTable(table, type, index.spec().toString());
+        index.roots().forEach(each -> indexes.put(each, name));
+      }
+    }
+    return indexes.get(root);
   }
 
   /** The first key that a commit added to a leaf, or else changed in it or took from it. */

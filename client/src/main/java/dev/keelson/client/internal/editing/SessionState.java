@@ -125,7 +125,7 @@ final class SessionState {
                 : named.type().equals(Clash.UNVERIFIED)
                     ? named + ", and then keep or discard it."
                     : advice.formatted(named.edit().label()))
-        .naming(named.type(), named.key(), named.author());
+        .naming(named.type(), named.index(), named.key(), named.author());
   }
 
   ConflictException conflict(List<Clash> clashes) {
