@@ -62,7 +62,14 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 | All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
 | Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
 
-**The goal for p99, within a tenth, is not proved.** Those runs' latencies were cut off in the output. One run on four busy cores gave 13.6 ms without mirrors and 19.5 with them, 12.7 with the link cut and 13.0 at 20 kB/s. A second gave 9.9 and 8.7, and the tester's 11.7 and 8.4. No commit waits for a mirror, but the main site serves one more read of each value.
+The main site's latency was timed apart, on a quiet machine of the same size: the drill's load with and without mirrors in turn, for 12 s after the same warm-up. All six nodes, the workstations and the proxy that delays the link share the machine and its disk.
+
+| load | p99 without mirrors, ms | with them | medians | p50 without, and with |
+|---|---|---|---|---|
+| 12 workstations, 1,000 commits a second | 5.52, 4.00, 3.59 | 4.14, 3.86, 3.63 | 3% lower | 1.77, 1.98 |
+| 72 workstations, 4,600 to 4,900 a second | 12.06, 10.54, 9.69 | 13.19, 11.30, 11.50 | 9% higher | 4.92, 5.36 |
+
+So the medians are within a tenth. The worst pair, the third under the heavier load, was 19% apart. No commit waits for a mirror, but the main site serves one more read of each value, and here the mirrors took half as much CPU again from the same machine. It was not timed at the peak, or on separate machines.
 
 In two of the three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
 
@@ -88,14 +95,11 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 
 ## Not built
 
-- After an outage of the link that outlasts the leader's log (32 MiB at most), mirrors jump to a snapshot and copy. No take-over is possible meanwhile. Keeping the old state whole until the copy ends needs a second set of replicas, or a log on disk for mirrors.
-- A site whose disks are all full stops following, and so does not hear of nodes that are added to it, until the leader sends a snapshot. Free some space.
+- [Some sites](catching-up-in-two-groups.md) still cannot take over while they copy after a long outage.
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
-- The Python package has no `onLostCommits`. Its programs follow a take-over, the bridge logs the loss, and `await_second_site` says whether a commit is lost.
 - Closing an alternative after a take-over logs a stack trace.
 - A clash that rests on a lost commit names the object's last surviving commit and its author, as after a restore.
-- A session that created objects in a shard which was opened after the point of loss cannot save them.
 - Without TLS, old nodes that were drained serve again if they are started.
 - The tester saw mirrors on a link of 150 kB/s hold no further commit for 30 s while they caught up with small values. Nobody followed that up.
 - No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.

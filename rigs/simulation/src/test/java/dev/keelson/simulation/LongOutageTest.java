@@ -1,5 +1,9 @@
 package dev.keelson.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.server.replication.Raft;
+
 import dev.keelson.protocol.MirrorState;
 
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,11 +160,19 @@ class LongOutageTest {
     world.run(400 * SECONDS); // A node that seemed silent would be dead by now.
     assertThat(sites.second()).anyMatch(this::hasJumped);
     assertThat(sites.measure("mirror_ready")).isOne();
+    List<Machine> copying = sites.second().stream().filter(this::hasJumped).toList();
+    boolean[] hearsNewLeader = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return hearsNewLeader[0] || !copying.contains(cluster.machine(to));
+          }
+        });
     assertThat(takeOver().candidate().held().commit()).isEqualTo(cut);
     assertThat(readParts()).containsOnly(0);
-    scene.await(
-        "the copying mirrors to halt",
-        () -> sites.main().stream().anyMatch(Predicate.not(Machine::isUp)));
+    hearsNewLeader[0] = true;
+ assertThatThrownBy(() -> world.run(5 * SECONDS)).hasMessage(Raft.DIVERGED);
   }
 
   @Test
@@ -197,6 +209,18 @@ class LongOutageTest {
       assertThat(TakeOverPlan.ofSite(states)).isInstanceOf(TakeOverPlan.Ready.class);
       world.run(20 * MILLIS);
     }
+    sites.awaitMirrored();
+  }
+
+  @Test
+  void aSiteWithFullDisksKeepsTheLastCutUntilItHasRoom() {
+    sufferOutage("-,-,-");
+    sites.second().forEach(mirror -> mirror.setDiskFull(true));
+    sites.mendLink();
+    world.run(30 * SECONDS);
+    assertThat(sites.second()).noneMatch(this::hasJumped);
+    assertThat(sites.measure("mirror_ready")).isOne();
+    sites.second().forEach(mirror -> mirror.setDiskFull(false));
     sites.awaitMirrored();
   }
 

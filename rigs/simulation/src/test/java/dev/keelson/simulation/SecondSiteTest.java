@@ -775,14 +775,16 @@ class SecondSiteTest {
   }
 
   @Test
-  void mirrorsBehindAFullLinkHearTheLeader() {
+  void mirrorsBehindAFullLinkSuggestNoTakeOver() {
     addSecondSite();
     sites.narrowLink(20 << 10);
     for (int i = 0; i < 20; i++) {
       createParts(30);
       world.run(SECONDS);
-      assertThat(sites.second()).allMatch(mirror -> mirror.status().leader() != 0);
+      assertThat(complaintsOfMirrors()).doesNotContain("take-over");
     }
+    sites.cutLink(Network.Cut.DROPS);
+    scene.await("the advice", () -> complaintsOfMirrors().contains("take-over"));
   }
 
   @Test
@@ -813,8 +815,9 @@ class SecondSiteTest {
     ann.call(
         db -> {
           try (EditingSession session = db.edit(file)) {
-            System.out.println("CLASHES " + session.clashes());
-            session.clashes().forEach(session::keepMine);
+            EditingSession.Clash clash = session.clashes().getFirst();
+            assertThat(clash.type()).isEqualTo(EditingSession.Clash.UNVERIFIED);
+            session.keepMine(clash);
             return session.save();
           }
         });
@@ -859,6 +862,10 @@ class SecondSiteTest {
     assertThatExceptionOfType(KeelsonException.class)
         .isThrownBy(() -> awaitSecondSite(ann, ann.increment(counter)))
         .withMessageContaining("no second site");
+  }
+
+  private String complaintsOfMirrors() {
+    return sites.second().stream().map(mirror -> mirror.status().waiting()).toList().toString();
   }
 
   private void addSecondSite() {

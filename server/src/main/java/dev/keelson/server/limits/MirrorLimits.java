@@ -17,6 +17,9 @@ public final class MirrorLimits {
   /** The others wait this long for a silent mirror, before they apply what only they hold. */
   public static final long EXCUSED_MICROS = 10_000_000;
 
+  /** A full link may delay the leader's heartbeats for this long. */
+  public static final long SLOW_LINK_MICROS = 20_000_000;
+
   /** A switch-over holds commits for this long at most, and needs a shorter lag to begin. */
   public static final long SWITCH_MICROS = 4_000_000;
 

@@ -24,7 +24,8 @@ import java.util.List;
  * each shard goes ahead, while the others keep the last cut, and those then copy from it.
  *
  * <p>The group is one zone, or one node that has none. If no such group leaves most of the site and
- * most mirrors of each shard behind, all nodes copy at once.
+ * most mirrors of each shard behind, all nodes copy at once. A node that has no room to copy keeps
+ * what it has until the site can do without it.
  */
 final class CopyOrder {
   private final int self;
@@ -37,10 +38,16 @@ final class CopyOrder {
 
   /** Whether this node may give up its state for the snapshot at this index. */
   boolean mayJumpTo(long index, Topology second) {
+    List<MirrorProgress> all =
+        second.nodes().stream().map(node -> site.fresh(node.id())).filter(Objects::nonNull).toList();
+    if (isWholeAt(index, all)) {
+      // A take-over leaves out a node that has applied more than another shard's mirrors hold.
+      return isWholeAt(all.stream().mapToLong(MirrorProgress::appliedIndex).max().orElse(0), all);
+    } else if (site.last(self) instanceof MirrorProgress own && own.isFull() && !own.copies()) {
+      return false;
+    }
     List<Integer> first = firstGroup(second);
-    return first.contains(self)
-        || first.stream().allMatch(node -> hasEndedCopy(node, index))
-        || isWholeAt(index, second);
+    return first.contains(self) || first.stream().allMatch(node -> hasEndedCopy(node, index));
   }
 
   private boolean hasEndedCopy(int node, long index) {
@@ -49,14 +56,9 @@ final class CopyOrder {
         && progress.held().index() >= index;
   }
 
-  private boolean isWholeAt(long index, Topology second) {
+  private static boolean isWholeAt(long index, List<MirrorProgress> all) {
     List<Held> ahead =
-        second.nodes().stream()
-            .map(node -> site.fresh(node.id()))
-            .filter(Objects::nonNull)
-            .map(MirrorProgress::held)
-            .filter(held -> held.index() >= index)
-            .toList();
+        all.stream().map(MirrorProgress::held).filter(held -> held.index() >= index).toList();
     return !ahead.isEmpty()
         && IntStream.range(0, ahead.getFirst().shards())
             .allMatch(shard -> ahead.stream().anyMatch(held -> held.has(shard)));
@@ -76,12 +78,16 @@ final class CopyOrder {
 
   private boolean canGoFirst(List<Integer> group, Topology second) {
     return 2 * group.size() < second.nodes().size()
-        && group.stream().noneMatch(site::isExcused)
+        && group.stream().noneMatch(node -> site.isExcused(node) || isFull(node))
         && second.shards().stream()
             .allMatch(
                 shard -> {
                   long ahead = shard.replicas().stream().filter(group::contains).count();
                   return ahead > 0 && shard.replicas().size() - ahead >= shard.majority();
                 });
+  }
+
+  private boolean isFull(int node) {
+    return site.last(node) instanceof MirrorProgress progress && progress.isFull();
   }
 }

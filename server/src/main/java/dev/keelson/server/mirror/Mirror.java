@@ -40,7 +40,7 @@ final class Mirror {
   /** By shard, the last commit whose values could not be had. Its replica must mend that. */
   private final Int2LongOpenHashMap goneThrough = new Int2LongOpenHashMap();
 
-  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, false, true, false);
+  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -143,8 +143,7 @@ final class Mirror {
 
   private boolean copies(Held held) {
     Topology topology = tail.held().topology;
-    return !context.host().diskIsFull()
-        && IntStream.range(0, topology.mirrorShards().size())
+    return IntStream.range(0, topology.mirrorShards().size())
             .anyMatch(
                 shard ->
                     topology.mirrorShards().get(shard).replicas().contains(context.node())
@@ -176,11 +175,12 @@ final class Mirror {
                 ? MirrorLimits.IDLE_REPORT_MICROS
                 : REPORT_MICROS_PER_NODE * nodes.size());
     if (context.now() >= dueMicros) {
+      boolean isFull = context.host().diskIsFull();
       boolean waits = raft.defersSnapshot();
       boolean fetches =
-          raft.leader() != 0 && !waits && !context.host().diskIsFull() && fetcher.reachesMainSite();
+          raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
-      reported = new MirrorProgress(feed.identity(), held, fetches, copies(held), waits);
+      reported = new MirrorProgress(feed.identity(), held, raft.appliedIndex(), fetches, copies(held), waits, isFull);
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;

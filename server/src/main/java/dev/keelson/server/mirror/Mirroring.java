@@ -1,5 +1,7 @@
 package dev.keelson.server.mirror;
 
+import dev.keelson.server.limits.MirrorLimits;
+
 import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
@@ -145,10 +147,13 @@ public final class Mirroring {
       return List.of(
           "has left the main site for a take-over that is unfinished. Run `keelson take-over`"
               + " again. To give it up instead, start the node with an empty data folder");
+    } else if (mirror == null) {
+      return List.of();
     }
-    return mirror == null
-        ? List.of()
-        : List.of(
+    return List.of(
+        takeOver.quietMicros() < MirrorLimits.SLOW_LINK_MICROS
+            ? "is a mirror, and its link to the main site is full or has only just failed"
+            : 
             "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
   }
 

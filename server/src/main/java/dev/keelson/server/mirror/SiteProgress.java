@@ -54,7 +54,7 @@ final class SiteProgress {
   /** Whether a node keeps a state that this one has left behind. See {@link CopyOrder}. */
   boolean isLeftBehind(int node) {
     return last(node) instanceof MirrorProgress progress
-        && progress.waits()
+        && (progress.waits() || progress.isFull())
         && progress.held().index() < raft.appliedIndex();
   }
 

@@ -51,6 +51,10 @@ final class TakeOverSteps {
     heardMicros = hasHeard ? context.now() : heardMicros;
   }
 
+  long quietMicros() {
+    return context.now() - heardMicros;
+  }
+
   /** Whether it has promised a take-over that its log does not have. */
   boolean hasLeftMainSite() {
     return feed.identity() != 0 && Eras.of(raft.term()) > Eras.of(lastTerm());
@@ -143,7 +147,7 @@ final class TakeOverSteps {
                         whole.topology().member(voter).map(Topology.Node::address).orElse("")))
             .toList(),
         hasHeard,
-        (context.now() - heardMicros) / 1000,
+        quietMicros() / 1000,
         raft.commitIndex(),
         held,
         whole.commitNumber());

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 /**
  * Places the second site's mirrors, by the rules and the moves that the main site's replicas have.
  * The one difference is that a mirror can always be copied again, so one that the operator has
- * given up is simply dropped.
+ * given up is simply dropped if its node cannot take part in a move.
  */
 final class MirrorPlacer {
   /** The version of a placement whose only mirror has never had the whole shard. */
@@ -113,7 +113,7 @@ final class MirrorPlacer {
   private void dropLostMirrors(int shard) {
     Placement now = editor.placement(shard);
     IntPredicate isGone =
-        node -> ledger.isRevoked(node) || (nodes.isDraining(node) && nodes.isSilent(node));
+        node -> ledger.isRevoked(node) || (nodes.isDraining(node) && (nodes.isSilent(node) || nodes.isFull(node)));
     if (now.replicasAnd(now.leaving()).stream().noneMatch(isGone::test)) {
       return;
     }

@@ -406,12 +406,13 @@ public sealed interface PeerMessage {
    * A mirror node's word to the others of its site, and to the leader.
    *
    * @param fetches whether it can get values from the main site, as far as it knows
-   * @param copies whether it lacks part of a shard, and has room for it
+   * @param copies whether it lacks part of a shard
    * @param waits whether the leader's log has left it behind, and it keeps its state for now
+   * @param isFull whether its disk has no room for more
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
-  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches, boolean copies, boolean waits)
+  record MirrorProgress(long identity, MirrorState.Held held, long appliedIndex, boolean fetches, boolean copies, boolean waits, boolean isFull)
       implements OfMirrors {}
 
   /**
