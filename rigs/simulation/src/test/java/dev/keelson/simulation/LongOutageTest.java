@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.server.replication.Raft;
@@ -198,16 +200,18 @@ class LongOutageTest {
             .map(mirror -> new Probe(cluster.addWorkstation(), mirror, "admin"))
             .toArray(Probe[]::new);
     for (int looks = 0; sites.measure("mirrored_commit") < commit; looks++) {
-      assertThat(looks).isLessThan(2000);
+      assertThat(looks).isLessThan(500);
       var _ = ann.startIncrement(parts[looks % parts.length]);
-      // The later ones first, so that none seems to have passed what the first hold.
+      sites.cutLink(Network.Cut.STALLS); // As in a take-over, the answers are of a quiet site.
+      world.run(60 * MILLIS);
       List<MirrorState> states =
-          List.of(probes).reversed().stream()
+          Stream.of(probes)
               .map(probe -> (Reply.Mirror) scene.ask(probe, new Request.Admin.DescribeMirror()))
               .map(Reply.Mirror::state)
               .toList();
-      assertThat(TakeOverPlan.ofSite(states)).isInstanceOf(TakeOverPlan.Ready.class);
-      world.run(20 * MILLIS);
+      assertThat(TakeOverPlan.ofSite(states)).as("%s", states).isInstanceOf(TakeOverPlan.Ready.class);
+      sites.mendLink();
+      world.run(100 * MILLIS);
     }
     sites.awaitMirrored();
   }
