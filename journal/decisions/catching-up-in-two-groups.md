@@ -29,6 +29,8 @@ A take-over needed one change: the nodes that copy may know of later shards, whi
 - A site with full disks held up its new nodes in the same way as the waiting ones, and no move of a mirror could end. A full mirror that is drained is now dropped.
 - The known issues said that a session with objects in a lost shard cannot be saved. That came from reading, and was wrong: its objects get other ids, as after a restore. It has a test now.
 
+Random runs with two sites then found an older bug, on one seed of 120. A commit was made while a switch-over moved the votes, and the link failed. Only the old site had its record, and the new one never asked there, so the history began anew. The main site now asks the mirrors for records that it lacks.
+
 ## What is left
 
 With a mirror down, the other two cannot both copy and keep a majority. With four or more nodes and no zones, placements may leave no group with just one mirror of each shard. In both cases all copy at once, as before.

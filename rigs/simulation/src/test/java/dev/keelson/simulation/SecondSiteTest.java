@@ -839,6 +839,37 @@ class SecondSiteTest {
     scene.await("the cut", () -> sites.measure("mirrored_commit") >= commit);
   }
 
+  /** The old site's voters alone log it, and after their restart they send snapshots. */
+  @Test
+  void theHistoryKeepsACommitThatWasMadeWhileTheVotesMoved() {
+    addSecondSite();
+    Set<Class<?>> lost = new HashSet<>(Set.of(PeerMessage.Appended.class));
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return Math.max(from, to) <= yard.size()
+                || lost.stream().noneMatch(kind -> kind.isInstance(message));
+          }
+        });
+    world.run(SECONDS); // A node that does not answer the leader is given no vote.
+    sites.switchOver();
+    scene.await(
+        "the swap",
+        () -> sites.main().stream().allMatch(node -> node.status().members().size() == 3));
+    lost.add(PeerMessage.ToLog.class);
+    long before = scene.leader().status().commitNumber();
+    var _ = ann.startIncrement(counter);
+    scene.await("the commit", () -> yard.getFirst().status().commitNumber() > before);
+    world.run(3 * SECONDS); // They checkpoint.
+    yard.forEach(Machine::crash);
+    yard.forEach(Machine::start);
+    lost.clear();
+    sites.awaitMirrored();
+    world.run(5 * SECONDS);
+    assertThat(ann.<Long>call(db -> db.history().oldest())).isZero();
+  }
+
   @Test
   void aDrainedMirrorIsReplacedAndDrainingAllRemovesTheSite() {
     addSecondSite();

@@ -1,5 +1,7 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.protocol.TakeOver;
+
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistorySources;
@@ -197,11 +199,25 @@ public final class ShardReader implements HistorySources {
       }
       nodes.addAll(0, holders(topology.mirrors(), shard, query));
       nodes.removeIf(mirror::isLeftBehind);
+    } else if (shard == CommitLog.SHARD && topology.hasMirrors() && isOfThisEra(query)) {
+      // While a switch-over moves the votes, a commit's record may reach only the old site.
+      nodes.addAll(holders(topology.mirrors(), shard, query));
     }
     nodes.removeAll(unasked);
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
+  }
+
+  /** Whether it asks for history that no node can have which a take-over left behind. */
+  private boolean isOfThisEra(Query query) {
+    List<TakeOver> takeOvers = feed.ledger().takeOvers();
+    long start = takeOvers.isEmpty() ? 0 : takeOvers.getLast().resumedAt();
+    return switch (query) {
+      case PeerMessage.StretchTo stretch -> stretch.needed() > start;
+      case PeerMessage.VersionsIn versions -> versions.through() > start;
+      default -> false;
+    };
   }
 
   private int rank(int node, long now) {
