@@ -157,7 +157,8 @@ public final class Bridge {
                 db.awaitSecondSite(call.number("commit"));
                 return Json.object();
               });
-      case "lostCommits" -> losses.ask(call.number("known"), MOST_OPEN, loss -> pipe.send(call, loss));
+      case "lostCommits" ->
+          losses.ask(call.number("known"), MOST_OPEN, loss -> pipe.send(call, loss));
       case "stats" -> pipe.send(call, Json.MAPPER.valueToTree(db.stats()));
       default ->
           throw new IllegalArgumentException(

@@ -1,16 +1,11 @@
 package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-
 import dev.keelson.client.LimitExceededException;
-
 import dev.keelson.client.LostCommits;
-
-import java.util.function.Consumer;
-
 import java.util.ArrayList;
-
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Answers the program's calls for the commits that take-overs have lost. They hold no thread. */
 final class LossCalls {

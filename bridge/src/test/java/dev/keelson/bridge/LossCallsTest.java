@@ -1,18 +1,13 @@
 package dev.keelson.bridge;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.junit.jupiter.api.Test;
-
 import dev.keelson.client.LimitExceededException;
-
 import dev.keelson.client.LostCommits;
-
 import java.util.ArrayList;
-
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class LossCallsTest {
   private final LossCalls calls = new LossCalls();

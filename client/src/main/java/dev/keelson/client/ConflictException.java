@@ -20,7 +20,15 @@ public final class ConflictException extends KeelsonException {
   }
 
   public ConflictException(long id, long versionRead, long currentVersion, String advice) {
-    this(id, versionRead, currentVersion, advice, "", Optional.empty(), Optional.empty(), Optional.empty());
+    this(
+        id,
+        versionRead,
+        currentVersion,
+        advice,
+        "",
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   private ConflictException(
@@ -50,8 +58,10 @@ public final class ConflictException extends KeelsonException {
   }
 
   /** The same conflict, with what has been found out about it. */
-  public ConflictException naming(String type, Optional<IndexOfTable> index, Optional<Object> key, Optional<String> author) {
-    var named = new ConflictException(id, versionRead, currentVersion, advice, type, index, key, author);
+  public ConflictException naming(
+      String type, Optional<IndexOfTable> index, Optional<Object> key, Optional<String> author) {
+    var named =
+        new ConflictException(id, versionRead, currentVersion, advice, type, index, key, author);
     named.setStackTrace(getStackTrace());
     if (getCause() != null) {
       named.initCause(getCause());
@@ -98,10 +108,14 @@ public final class ConflictException extends KeelsonException {
     if (type.equals(Roots.TYPE) && key.isPresent()) {
       return "the root \"" + key.get() + '"';
     }
-    String object = index.map(IndexOfTable::toString).orElse((type.isEmpty() ? "object" : type) + " " + id);
+    String object =
+        index.map(IndexOfTable::toString).orElse((type.isEmpty() ? "object" : type) + " " + id);
     return key.map(
             known ->
-                "key " + (known instanceof String || index.isPresent() ? "\"" + known + '"' : known) + " of " + object)
+                "key "
+                    + (known instanceof String || index.isPresent() ? "\"" + known + '"' : known)
+                    + " of "
+                    + object)
         .orElse(object);
   }
 

@@ -100,7 +100,14 @@ public interface EditingSession extends AutoCloseable {
     public static final String UNVERIFIED = "Unverified";
 
     /** One that is about no table. */
-    public Clash(Edit edit, long id, String type, Optional<EntryChange> entry, long versionRead, long currentVersion, Optional<String> author) {
+    public Clash(
+        Edit edit,
+        long id,
+        String type,
+        Optional<EntryChange> entry,
+        long versionRead,
+        long currentVersion,
+        Optional<String> author) {
       this(edit, id, type, entry, versionRead, currentVersion, author, Optional.empty());
     }
 

@@ -65,7 +65,8 @@ public final class UndoRefusedException extends KeelsonException {
                 entries.stream()
                     .map(
                         one ->
-                            ConflictException.subject(one.index, one.type, Optional.empty(), Optional.of(one.key))))
+                            ConflictException.subject(
+                                one.index, one.type, Optional.empty(), Optional.of(one.key))))
             .flatMap(names -> names)
             .limit(MAX_NAMED)
             .collect(

@@ -70,7 +70,8 @@ class SessionQueryTest {
       fittings.create(open, at(100 + count.apply(open).intValue(), 0, 0));
       long commit = bob.write(tx -> fittings.create(tx, at(7, 0, 0)));
       String subject = "ey \"7\" of the index on number of Table<Fitting> " + fittings.id();
-      String author = "commit %d by \"%s\"".formatted(commit, bob.history().commit(commit).author());
+      String author =
+          "commit %d by \"%s\"".formatted(commit, bob.history().commit(commit).author());
 
       assertThat(session.clashes().getFirst().toString()).contains(subject, author);
       assertThatThrownBy(session::save).hasMessageContainingAll(subject, author);

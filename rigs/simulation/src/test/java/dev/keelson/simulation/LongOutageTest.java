@@ -1,142 +1,32 @@
 package dev.keelson.simulation;
 
-import java.util.stream.Stream;
-
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.server.replication.Raft;
-
-import dev.keelson.protocol.MirrorState;
-
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import java.util.function.Predicate;
-
-import org.junitpioneer.jupiter.ExpectedToFail;
-
-import org.junit.jupiter.api.io.TempDir;
-
-import org.junit.jupiter.api.Test;
-
-import org.jspecify.annotations.Nullable;
-
-import java.util.stream.LongStream;
-
-import java.util.function.UnaryOperator;
-
-import java.util.function.Supplier;
-
-import java.util.function.LongSupplier;
-
-import java.util.function.Function;
-
-import java.util.Set;
-
-import java.util.List;
-
-import java.util.HashSet;
-
-import java.util.ArrayList;
-
-import java.time.Instant;
-
-import java.time.Duration;
-
-import java.nio.file.Path;
-
-import dev.keelson.simulation.world.Wreck;
-
-import dev.keelson.simulation.world.World;
-
-import dev.keelson.simulation.world.Tap;
-
-import dev.keelson.simulation.world.SiteMachine;
-
-import dev.keelson.simulation.world.Network;
-
-import dev.keelson.simulation.world.Machine;
-
-import dev.keelson.simulation.world.Cluster;
-
-import dev.keelson.simulation.Scene.User;
-
-import dev.keelson.server.wire.PeerMessage;
-
-import dev.keelson.server.wire.LogEntry;
-
-import dev.keelson.server.wire.Eras;
-
-import dev.keelson.server.wire.Command;
-
-import dev.keelson.server.wire.Batch;
-
-import dev.keelson.server.core.Salvage;
-
-import dev.keelson.server.core.LaterCommits;
-
-import dev.keelson.protocol.TakeOver;
-
-import dev.keelson.protocol.Request;
-
-import dev.keelson.protocol.Reply;
-
 import dev.keelson.client.internal.TakeOverPlan;
-
-import dev.keelson.client.internal.AdminClient;
-
-import dev.keelson.client.UnavailableException;
-
-import dev.keelson.client.Transaction;
-
-import dev.keelson.client.SnapshotTooOldException;
-
-import dev.keelson.client.Snapshot;
-
-import dev.keelson.client.Outcome;
-
-import dev.keelson.client.OpenTransaction;
-
-import dev.keelson.client.LostCommits;
-
-import dev.keelson.client.KeelsonException;
-
-import dev.keelson.client.InDoubtException;
-
-import dev.keelson.client.History;
-
-import dev.keelson.client.EditingSession;
-
-import dev.keelson.client.DatabaseReplacedException;
-
-import dev.keelson.client.Database;
-
-import dev.keelson.client.ConflictException;
-
-import dev.keelson.client.CommitLostException;
-
-import dev.keelson.client.Commit;
-
-import dev.keelson.client.ClientOptions;
-
-import dev.keelson.client.Claim;
-
-import dev.keelson.client.Checkout;
-
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.keelson.simulation.world.World.SECONDS;
-
-import static dev.keelson.simulation.world.World.MILLIS;
-
-import dev.keelson.client.internal.txn.Tx;
-
-import dev.keelson.protocol.Ids;
-
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import dev.keelson.protocol.MirrorState;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.core.Salvage;
+import dev.keelson.server.replication.Raft;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.World;
+import dev.keelson.simulation.world.Wreck;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link between the sites was down for longer than the leader keeps its log. */
 class LongOutageTest {
@@ -174,7 +64,7 @@ class LongOutageTest {
     assertThat(takeOver().candidate().held().commit()).isEqualTo(cut);
     assertThat(readParts()).containsOnly(0);
     hearsNewLeader[0] = true;
- assertThatThrownBy(() -> world.run(5 * SECONDS)).hasMessage(Raft.DIVERGED);
+    assertThatThrownBy(() -> world.run(5 * SECONDS)).hasMessage(Raft.DIVERGED);
   }
 
   @Test
@@ -209,7 +99,9 @@ class LongOutageTest {
               .map(probe -> (Reply.Mirror) scene.ask(probe, new Request.Admin.DescribeMirror()))
               .map(Reply.Mirror::state)
               .toList();
-      assertThat(TakeOverPlan.ofSite(states)).as("%s", states).isInstanceOf(TakeOverPlan.Ready.class);
+      assertThat(TakeOverPlan.ofSite(states))
+          .as("%s", states)
+          .isInstanceOf(TakeOverPlan.Ready.class);
       sites.mendLink();
       world.run(100 * MILLIS);
     }

@@ -1,15 +1,10 @@
 package dev.keelson.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-
-import dev.keelson.protocol.Ids;
-
-import dev.keelson.client.internal.txn.Tx;
-
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
@@ -32,11 +27,12 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.core.LaterCommits;
-import dev.keelson.server.core.Salvage;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Eras;
@@ -749,7 +745,6 @@ class SecondSiteTest {
             });
     assertThat(clashes.getFirst().author()).isEmpty();
   }
-
 
   @Test
   @ExpectedToFail(

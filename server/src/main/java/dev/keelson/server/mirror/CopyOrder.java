@@ -1,22 +1,14 @@
 package dev.keelson.server.mirror;
 
 import dev.keelson.protocol.MirrorState.Held;
-
 import dev.keelson.server.wire.PeerMessage.MirrorProgress;
-
 import dev.keelson.server.wire.Topology;
-
-import java.util.stream.IntStream;
-
-import java.util.Objects;
-
-import java.util.LinkedHashMap;
-
 import java.util.ArrayList;
-
-import java.util.Map;
-
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a site able to take over while it copies what it has missed. A node that takes a snapshot
@@ -39,7 +31,10 @@ final class CopyOrder {
   /** Whether this node may give up its state for the snapshot at this index. */
   boolean mayJumpTo(long index, Topology second) {
     List<MirrorProgress> all =
-        second.nodes().stream().map(node -> site.fresh(node.id())).filter(Objects::nonNull).toList();
+        second.nodes().stream()
+            .map(node -> site.fresh(node.id()))
+            .filter(Objects::nonNull)
+            .toList();
     if (isWholeAt(index, all)) {
       // A take-over leaves out a node that has applied more than another shard's mirrors hold.
       return isWholeAt(all.stream().mapToLong(MirrorProgress::appliedIndex).max().orElse(0), all);

@@ -1,7 +1,5 @@
 package dev.keelson.server.mirror;
 
-import java.util.stream.IntStream;
-
 import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.MirrorLimits;
@@ -15,6 +13,7 @@ import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A node of the second site, for as long as its log goes on unbroken: it fetches values, says how
@@ -40,7 +39,8 @@ final class Mirror {
   /** By shard, the last commit whose values could not be had. Its replica must mend that. */
   private final Int2LongOpenHashMap goneThrough = new Int2LongOpenHashMap();
 
-  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
+  private MirrorProgress reported =
+      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -144,10 +144,10 @@ final class Mirror {
   private boolean copies(Held held) {
     Topology topology = tail.held().topology;
     return IntStream.range(0, topology.mirrorShards().size())
-            .anyMatch(
-                shard ->
-                    topology.mirrorShards().get(shard).replicas().contains(context.node())
-                        && !held.has(shard));
+        .anyMatch(
+            shard ->
+                topology.mirrorShards().get(shard).replicas().contains(context.node())
+                    && !held.has(shard));
   }
 
   private void onGone(Want want) {
@@ -177,10 +177,11 @@ final class Mirror {
     if (context.now() >= dueMicros) {
       boolean isFull = context.host().diskIsFull();
       boolean waits = raft.defersSnapshot();
-      boolean fetches =
-          raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
+      boolean fetches = raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
-      reported = new MirrorProgress(feed.identity(), held, raft.appliedIndex(), fetches, copies(held), waits, isFull);
+      reported =
+          new MirrorProgress(
+              feed.identity(), held, raft.appliedIndex(), fetches, copies(held), waits, isFull);
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;

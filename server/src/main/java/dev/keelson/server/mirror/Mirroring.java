@@ -1,13 +1,12 @@
 package dev.keelson.server.mirror;
 
-import dev.keelson.server.limits.MirrorLimits;
-
 import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.MirrorLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
@@ -153,8 +152,7 @@ public final class Mirroring {
     return List.of(
         takeOver.quietMicros() < MirrorLimits.SLOW_LINK_MICROS
             ? "is a mirror, and its link to the main site is full or has only just failed"
-            : 
-            "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
+            : "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
   }
 
   /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */

@@ -99,7 +99,7 @@ final class SiteProgress {
       whole.clear();
       for (int node : shards.get(shard).replicas()) {
         Held held = last(node) instanceof MirrorProgress progress ? progress.held() : Held.NOTHING;
-if (held.has(shard) && !isExcused(node) && !isLeftBehind(node)) {
+        if (held.has(shard) && !isExcused(node) && !isLeftBehind(node)) {
           whole.add(held);
         }
       }

@@ -1,16 +1,14 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.wire.LogSnapshot;
-
-import org.jspecify.annotations.Nullable;
-
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.SnapshotAssembler;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A follower's state for one leader: takes its entries, and works out what to acknowledge. */
 final class Follower {

@@ -1,7 +1,5 @@
 package dev.keelson.server.replication;
 
-import java.util.function.LongPredicate;
-
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.host.VoterNote;
@@ -29,6 +27,7 @@ import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -655,7 +654,9 @@ public final class Raft {
       follower.match(piece.index(), context.now());
     }
     int received =
-        piece.index() <= commitIndex || follower.deferred != null ? piece.length() : follower.incoming().received(piece.index());
+        piece.index() <= commitIndex || follower.deferred != null
+            ? piece.length()
+            : follower.incoming().received(piece.index());
     context.send(from, new Installing(machine.identity(), log.term(), piece.index(), received));
   }
 

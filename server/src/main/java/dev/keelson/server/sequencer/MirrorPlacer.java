@@ -113,7 +113,9 @@ final class MirrorPlacer {
   private void dropLostMirrors(int shard) {
     Placement now = editor.placement(shard);
     IntPredicate isGone =
-        node -> ledger.isRevoked(node) || (nodes.isDraining(node) && (nodes.isSilent(node) || nodes.isFull(node)));
+        node ->
+            ledger.isRevoked(node)
+                || (nodes.isDraining(node) && (nodes.isSilent(node) || nodes.isFull(node)));
     if (now.replicasAnd(now.leaving()).stream().noneMatch(isGone::test)) {
       return;
     }

@@ -1,8 +1,7 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.TakeOver;
-
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistorySources;
 import dev.keelson.server.ledger.Ledger;

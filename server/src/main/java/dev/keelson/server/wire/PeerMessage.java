@@ -427,7 +427,14 @@ public sealed interface PeerMessage {
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
-  record MirrorProgress(long identity, MirrorState.Held held, long appliedIndex, boolean fetches, boolean copies, boolean waits, boolean isFull)
+  record MirrorProgress(
+      long identity,
+      MirrorState.Held held,
+      long appliedIndex,
+      boolean fetches,
+      boolean copies,
+      boolean waits,
+      boolean isFull)
       implements OfMirrors {}
 
   /**

@@ -1,21 +1,10 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
-
-import dev.keelson.client.internal.table.TableDefinition;
-
-import dev.keelson.client.internal.index.KeyRange;
-
-import dev.keelson.client.internal.index.Entry;
-
-import dev.keelson.client.internal.format.Membership;
-
-import dev.keelson.client.IndexOfTable;
-
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.History;
+import dev.keelson.client.IndexOfTable;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
@@ -23,11 +12,16 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
@@ -63,7 +57,6 @@ public final class ConflictAuthors implements AutoCloseable {
   private final Past past;
   private final Map<Long, Optional<String>> authors = new HashMap<>();
 
-
   /** By the roots of their trees. */
   private final Map<Long, IndexOfTable> indexes = new HashMap<>();
 
@@ -91,9 +84,7 @@ public final class ConflictAuthors implements AutoCloseable {
           clash ->
               clash.entry().ifPresent(entry -> searches.put(clash, new EntrySearch(clash, entry))));
       finder.findAuthors(clashes, List.copyOf(searches.values()), state);
-      return clashes.stream()
-          .map(clash -> finder.name(clash, types, searches.get(clash)))
-          .toList();
+      return clashes.stream().map(clash -> finder.name(clash, types, searches.get(clash))).toList();
     }
   }
 
@@ -108,7 +99,9 @@ public final class ConflictAuthors implements AutoCloseable {
       String type = finder.typeAround(id, commit);
       Optional<Object> key = finder.attempt(() -> finder.changedKey(id, type, commit));
       Optional<String> author = finder.authorOf(commit);
-      return type.isEmpty() && author.isEmpty() ? conflict : conflict.naming(type, finder.indexOf(id, type, commit), key, author);
+      return type.isEmpty() && author.isEmpty()
+          ? conflict
+          : conflict.naming(type, finder.indexOf(id, type, commit), key, author);
     }
   }
 
@@ -130,7 +123,14 @@ public final class ConflictAuthors implements AutoCloseable {
       author = authorOf(commit);
     }
     return new Clash(
-        clash.edit(), clash.id(), type, clash.entry(), clash.versionRead(), commit, author, indexOf(clash.id(), type, commit));
+        clash.edit(),
+        clash.id(),
+        type,
+        clash.entry(),
+        clash.versionRead(),
+        commit,
+        author,
+        indexOf(clash.id(), type, commit));
   }
 
   /** Such a clash names the last change of the member, and not of its entry. */
