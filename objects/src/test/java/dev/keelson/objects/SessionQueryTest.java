@@ -65,7 +65,7 @@ class SessionQueryTest {
   @Test
   void aClashAndAConflictNameTheTableTheKeyAndTheAuthor() {
     Function<ObjectView, Long> count = view -> fittings.range(view, BY_NUMBER, 0, 9).count();
-    var unused = session.<Long>update("count", count::apply);
+    var _ = session.<Long>update("count", count::apply);
     try (OpenObjectTransaction open = ann.begin()) {
       fittings.create(open, at(100 + count.apply(open).intValue(), 0, 0));
       long commit = bob.write(tx -> fittings.create(tx, at(7, 0, 0)));
