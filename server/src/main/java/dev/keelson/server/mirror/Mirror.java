@@ -13,6 +13,7 @@ import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A node of the second site, for as long as its log goes on unbroken: it fetches values, says how
@@ -38,7 +39,8 @@ final class Mirror {
   /** By shard, the last commit whose values could not be had. Its replica must mend that. */
   private final Int2LongOpenHashMap goneThrough = new Int2LongOpenHashMap();
 
-  private MirrorProgress reported = new MirrorProgress(0, Held.NOTHING, false);
+  private MirrorProgress reported =
+      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -139,6 +141,15 @@ final class Mirror {
         counted.toLongArray());
   }
 
+  private boolean copies(Held held) {
+    Topology topology = tail.held().topology;
+    return IntStream.range(0, topology.mirrorShards().size())
+        .anyMatch(
+            shard ->
+                topology.mirrorShards().get(shard).replicas().contains(context.node())
+                    && !held.has(shard));
+  }
+
   private void onGone(Want want) {
     goneThrough.mergeLong(want.shard, want.decision.number(), Math::max);
     whole.clear(want.shard);
@@ -164,9 +175,13 @@ final class Mirror {
                 ? MirrorLimits.IDLE_REPORT_MICROS
                 : REPORT_MICROS_PER_NODE * nodes.size());
     if (context.now() >= dueMicros) {
-      boolean fetches =
-          raft.leader() != 0 && !context.host().diskIsFull() && fetcher.reachesMainSite();
-      reported = new MirrorProgress(feed.identity(), held(), fetches);
+      boolean isFull = context.host().diskIsFull();
+      boolean waits = raft.defersSnapshot();
+      boolean fetches = raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
+      Held held = held();
+      reported =
+          new MirrorProgress(
+              feed.identity(), held, raft.appliedIndex(), fetches, copies(held), waits, isFull);
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;
