@@ -4,11 +4,13 @@ import dev.keelson.server.wire.PeerMessage.LoadReport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Finds the nodes at which workstations wait much longer than at the others, whether those are busy
- * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is closed
- * to referrals for a while, and for twice as long each time that it soon proves slow again.
+ * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is then on
+ * probation: it takes workstations only while it is as quick as most. So it gets as many as it can
+ * serve, and all of them back once it has recovered.
  */
 final class SlowGateways {
   private static final double FACTOR = 1.5;
@@ -20,38 +22,35 @@ final class SlowGateways {
   /** Fewer may be a pause of the collector, or an overload that no node limits yet. */
   private static final int EVIDENCE_REPORTS = 3;
 
-  private static final long FIRST_CLOSURE_MICROS = 16_000_000;
-  private static final long LONGEST_CLOSURE_MICROS = 256_000_000;
+  private static final long PROBATION_MICROS = 16_000_000;
 
   private static final class Verdict {
     int lateReports;
-    long closureMicros;
-    long closedUntilMicros = Long.MIN_VALUE;
+    int quickReports;
+    long probationEndMicros = Long.MIN_VALUE;
   }
 
   private final Map<Integer, Verdict> verdicts = new HashMap<>();
 
   /** Tells whether the node is slow now, by a new report and the latest of all gateways. */
   boolean judge(int node, LoadReport own, Collection<LoadReport> all, long now) {
-    long[] delays =
-        all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0).sorted().toArray();
-    long usual = delays.length == 0 ? OVERLOAD_MICROS : delays[(delays.length - 1) / 2];
+    long usual = median(all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0));
     // Moves add no capacity, and a new session would escape the refusals that end its backlog.
     boolean isOverloaded =
         usual >= OVERLOAD_MICROS || all.stream().anyMatch(LoadReport::limitsUpdates);
     boolean isLate = !isOverloaded && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
+    // A node without readers has only its thread to be judged by.
+    boolean isQuick =
+        own.delayMicros() > 0
+            ? own.delayMicros() <= usual
+            : own.lagMicros() <= median(all.stream().mapToLong(LoadReport::lagMicros));
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
+    verdict.quickReports = isQuick ? verdict.quickReports + 1 : 0;
     if (verdict.lateReports < EVIDENCE_REPORTS) {
       return false;
-    } else if (!isClosed(node, now)) {
-      boolean relapses = now < verdict.closedUntilMicros + LONGEST_CLOSURE_MICROS / 4;
-      verdict.closureMicros =
-          relapses
-              ? Math.min(2 * verdict.closureMicros, LONGEST_CLOSURE_MICROS)
-              : FIRST_CLOSURE_MICROS;
     }
-    verdict.closedUntilMicros = now + verdict.closureMicros;
+    verdict.probationEndMicros = now + PROBATION_MICROS;
     return true;
   }
 
@@ -61,6 +60,13 @@ final class SlowGateways {
   }
 
   boolean isClosed(int node, long now) {
-    return verdicts.get(node) instanceof Verdict verdict && now < verdict.closedUntilMicros;
+    return verdicts.get(node) instanceof Verdict verdict
+        && now < verdict.probationEndMicros
+        && verdict.quickReports < EVIDENCE_REPORTS;
+  }
+
+  private static long median(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 }
