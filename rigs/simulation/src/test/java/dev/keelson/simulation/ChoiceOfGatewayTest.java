@@ -46,6 +46,31 @@ final class ChoiceOfGatewayTest {
   }
 
   @Test
+  void aLeaderThatLosesAThirdOfItsTimeHandsOverOnceToANodeThatDoesNot() {
+    startReading(5);
+    List<Machine> robbed = List.of(scene.leader(), scene.followers().getFirst(), scene.followers().getLast());
+    long handovers = scene.total("handovers");
+
+    robbed.forEach(node -> stealFrom(node.program(), 20 * SECONDS));
+    scene.world.run(3 * SECONDS);
+    assertThat(scene.leader()).isNotIn(robbed);
+
+    scene.world.run(10 * SECONDS);
+    assertThat(scene.total("handovers")).isEqualTo(handovers + 1);
+  }
+
+  @Test
+  void aLeaderStaysWhileAllNodesLoseAThirdOfTheirTime() {
+    startReading(5);
+    long handovers = scene.total("handovers");
+
+    scene.cluster.machines().forEach(node -> stealFrom(node.program(), 20 * SECONDS));
+    scene.world.run(20 * SECONDS);
+
+    assertThat(scene.total("handovers")).isEqualTo(handovers);
+  }
+
+  @Test
   void aNodeThatIsQuickAgainGetsWorkstationsBack() {
     startReading(3);
     Machine slow = busiestFollower();

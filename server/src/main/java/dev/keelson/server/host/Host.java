@@ -190,6 +190,11 @@ public interface Host {
     return 0;
   }
 
+  /** Since the last call, how late on average the machine has woken a thread that slept. */
+  default long wakeDelayMicros() {
+    return 0;
+  }
+
   /** How many in a thousand of its packets to other nodes since the last call were sent again. */
   default int resentPerMille() {
     return 0;

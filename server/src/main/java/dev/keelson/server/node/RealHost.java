@@ -22,6 +22,7 @@ import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.loop.Scheduler;
+import dev.keelson.server.node.loop.WakeDelay;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.web.ClusterHealth;
@@ -67,6 +68,7 @@ final class RealHost implements Host, Closeable {
   private final long configuredDatabase;
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
+  private final WakeDelay wakeDelay;
   private final Optional<CertificateWatch> certificates;
   private final PredecessorWatch predecessors;
   private final Disk disk;
@@ -112,6 +114,7 @@ final class RealHost implements Host, Closeable {
     sender = network.senderFor(Agent.CORE);
     readers = readingThreads("keelson-read-");
     historyReaders = readingThreads("keelson-history-");
+    wakeDelay = new WakeDelay(Background.threads(Thread.ofPlatform().name("keelson-sleeper").daemon().factory()));
   }
 
   private static ExecutorService readingThreads(String name) {
@@ -348,6 +351,11 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public long wakeDelayMicros() {
+    return wakeDelay.takeMicros();
+  }
+
+  @Override
   public long bytesPerSecond() {
     return network.bytesPerSecond();
   }
@@ -382,6 +390,7 @@ final class RealHost implements Host, Closeable {
   @Override
   public void close() throws IOException {
     try (disk;
+        wakeDelay;
         readers;
         historyReaders) {
 

@@ -66,6 +66,7 @@ public final class Outliers {
   private final Listener listener;
   private final Prober prober;
   private final Judge judge;
+  private final LateLeader lateLeader = new LateLeader();
 
   /**
    * What the leader has said. A node that leads or stops also keeps what others say of themselves.
@@ -115,6 +116,7 @@ public final class Outliers {
       }
       judge.review(vitals, prober.ofPeers(), leads(), context.now());
       setOwn(stopping ? new Outlier(context.node(), Reason.STOPPING, 0, 0) : judge.diagnosis());
+      handOverIfLate();
     }
     List<Integer> silent = raft.silentNodes();
     if (own != null || !silent.isEmpty() || !reported.isEmpty() || !current.isEmpty()) {
@@ -223,6 +225,18 @@ public final class Outliers {
     noteSlowLeader(own);
     if (own != null && hasRefuge()) {
       raft.handOver();
+    }
+  }
+
+  private void handOverIfLate() {
+    long ownMicros = prober.wakeDelayMicros();
+    Map<Integer, Long> peers = prober.peersWakeDelays();
+    if (lateLeader.review(leads() && !prober.ofPeers().isEmpty(), ownMicros, peers.values(), context.now())) {
+      raft.handOver(node -> LateLeader.isMuchLater(ownMicros, peers.getOrDefault(node, 0L)));
+      if (!leads()) {
+        LOG.info("Node {} hands over, since its machine wakes threads {} us late", context.node(), ownMicros);
+        lateLeader.onHandedOver(context.now());
+      }
     }
   }
 

@@ -44,6 +44,7 @@ final class Prober {
     long echoMicros = NO_ECHO;
     long heardMicros;
     boolean holdsWritesBack;
+    long wakeDelayMicros;
     @Nullable Vitals vitals;
   }
 
@@ -56,6 +57,7 @@ final class Prober {
   private final Period askingHost = new Period(HOST_SAMPLE_MICROS);
   private final Samples resent = new Samples(HOST_SAMPLES);
   private final Samples cpu = new Samples(HOST_SAMPLES);
+  private final Samples wakeDelays = new Samples(HOST_SAMPLES);
   private final Samples traffic = new Samples(HOST_SAMPLES);
   private final Stopwatch fsync = new Stopwatch();
   private final Stopwatch feedLag = new Stopwatch();
@@ -96,6 +98,7 @@ final class Prober {
     if (askingHost.isDue(now)) {
       resent.add(context.host().resentPerMille());
       cpu.add(context.host().cpuPercent());
+      wakeDelays.add(1 + context.host().wakeDelayMicros());
       traffic.add(context.host().bytesPerSecond());
     }
     choosePeers(feed.ledger().topology());
@@ -120,7 +123,8 @@ final class Prober {
                   echo,
                   raft.appliedIndex(),
                   vitals,
-                  context.holdsWritesBack()));
+                  context.holdsWritesBack(),
+ wakeDelayMicros()));
           peer.echoMicros = NO_ECHO;
         });
     return vitals;
@@ -149,6 +153,7 @@ final class Prober {
     long now = context.now();
     peer.vitals = pulse.vitals();
     peer.holdsWritesBack = pulse.holdsWritesBack();
+    peer.wakeDelayMicros = pulse.wakeDelayMicros();
     peer.echoMicros = pulse.sentMicros();
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
@@ -192,6 +197,23 @@ final class Prober {
             .filter(peer -> peer.holdsWritesBack && peer.heardMicros > since)
             .count();
     return overloaded > 0 && 2 * overloaded >= peers.size();
+  }
+
+  /** The median of about the last second, or 0 until there is one. */
+  long wakeDelayMicros() {
+    return wakeDelays.median();
+  }
+
+  /** The same by node, of the peers that have been heard lately. */
+  Map<Integer, Long> peersWakeDelays() {
+    Map<Integer, Long> delays = new TreeMap<>();
+    peers.forEach(
+        (node, peer) -> {
+          if (peer.heardMicros > context.now() - FRESH_MICROS) {
+            delays.put(node, peer.wakeDelayMicros);
+          }
+        });
+    return delays;
   }
 
   /** How long the log has been waiting for one fsync, or 0. */

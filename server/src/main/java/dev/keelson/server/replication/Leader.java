@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -250,10 +251,10 @@ final class Leader {
   }
 
   /** The voter that is best placed to lead next, or 0. It has been sent the whole log. */
-  int successor() {
+  int successor(IntPredicate isFit) {
     return log.voters().stream()
         .filter(node -> node != context.node() && isInStep(node) && !context.avoids(node))
-        .filter(node -> progressOf(node).next > log.lastIndex())
+        .filter(node -> progressOf(node).next > log.lastIndex() && isFit.test(node))
         .max(Comparator.comparingLong(node -> progressOf(node).match))
         .orElse(0);
   }

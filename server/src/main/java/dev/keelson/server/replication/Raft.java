@@ -309,11 +309,16 @@ public final class Raft {
    * no voter is fit. Should the other fail, an ordinary election follows.
    */
   public void handOver() {
+    handOver(_ -> true);
+  }
+
+  /** The same, to one of the voters that pass the test. */
+  public void handOver(IntPredicate isFit) {
     if (leading == null) {
       return;
     }
     leading.replicate(commitIndex);
-    int successor = leading.successor();
+    int successor = leading.successor(isFit);
     if (successor != 0) {
       context.send(successor, new TakeOver(machine.identity(), log.term()));
       context.count(Counter.HANDOVERS);

@@ -151,6 +151,7 @@ public sealed interface PeerMessage {
    *
    * @param sentMicros on the sender's clock
    * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or NO_ECHO
+   * @param wakeDelayMicros how late the sender's machine has lately woken threads, or 0 if unknown
    */
   @Tag(61)
   record Pulse(
@@ -159,7 +160,8 @@ public sealed interface PeerMessage {
       long echoMicros,
       long appliedIndex,
       Vitals vitals,
-      boolean holdsWritesBack)
+      boolean holdsWritesBack,
+      @Since(value = FormatVersion.V0_7, droppable = true) long wakeDelayMicros)
       implements ToOutliers {}
 
   /** Tells the leader that the sender is an outlier or, with an empty list, no longer is. */

@@ -10,6 +10,12 @@ public final class Program {
   private final List<Runnable> backlog = new ArrayList<>();
   private long clockOffsetMicros;
   private boolean frozen;
+  private long frozeMicros;
+
+  /** The sum, over all moments since the delay was last taken, of the wait until it ran again. */
+  private double delayedMicros;
+
+  private long delayTakenMicros;
   private int throttles;
   private boolean gone;
 
@@ -34,10 +40,13 @@ public final class Program {
   }
 
   public void freeze() {
+    frozeMicros = frozen ? frozeMicros : world.nowMicros();
     frozen = true;
   }
 
   public void thaw() {
+    long micros = frozen ? world.nowMicros() - frozeMicros : 0;
+    delayedMicros += micros * (double) micros / 2;
     frozen = false;
     List<Runnable> due = List.copyOf(backlog);
     backlog.clear();
@@ -60,6 +69,14 @@ public final class Program {
       world.after(90 * World.MILLIS, this::thaw);
       world.after(100 * World.MILLIS, () -> cycle(number));
     }
+  }
+
+  /** Since the last call, how long an event at a random moment has waited for its freezes. */
+  long takeWakeDelayMicros() {
+    long micros = (long) (delayedMicros / Math.max(1, world.nowMicros() - delayTakenMicros));
+    delayedMicros = 0;
+    delayTakenMicros = world.nowMicros();
+    return micros;
   }
 
   public boolean isGone() {
