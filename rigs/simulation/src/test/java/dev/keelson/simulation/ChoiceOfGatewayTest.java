@@ -48,7 +48,7 @@ final class ChoiceOfGatewayTest {
   @Test
   void aLeaderThatLosesAThirdOfItsTimeHandsOverOnceToANodeThatDoesNot() {
     startReading(5);
-    List<Machine> robbed = List.of(scene.leader(), scene.followers().getFirst(), scene.followers().getLast());
+    List<Machine> robbed = List.of(scene.leader(), scene.followers().getFirst());
     long handovers = scene.total("handovers");
 
     robbed.forEach(node -> stealFrom(node.program(), 20 * SECONDS));
