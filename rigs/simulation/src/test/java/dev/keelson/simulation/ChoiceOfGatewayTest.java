@@ -4,13 +4,16 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Program;
 import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Workstation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -179,6 +182,22 @@ final class ChoiceOfGatewayTest {
 
     previewed.remove(scene.leader().id());
     assertThat(previewed).isNotEmpty().isSubsetOf(gateways().stream().map(Machine::id).toList());
+  }
+
+  @Test
+  void theConnectionsOfARestoreStaySpreadOverALargeCluster() {
+    startReading(20);
+    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+
+    for (String node : all) {
+      Workstation worker = scene.cluster.addWorkstation();
+      var _ =
+          worker.call(
+              () -> AdminClient.connect(ClientOptions.of(all), worker).startingAt(node).describe());
+    }
+    scene.world.run(5 * SECONDS);
+
+    assertThat(gateways()).hasSize(all.length);
   }
 
   private static long[] createPage(Transaction tx) {
