@@ -42,7 +42,7 @@ Cells are the p50/p99 in ms of the **other** machines' changes, and then the sta
 
 - **The starved machines pay.** Their writers fall behind where they used to slow everybody, and are refused once their time is up. Each still gets turns, oldest first.
 - **Long, rare stalls are no better than before,** and their p99 is worse. Such a machine is awake when it asks, and often frozen again when its round comes.
-- The design without memory looks best, but makes a 40 ms body or a distant office lose several attempts each time. Once it honours those, its wasted turns fill the plan's time.
+- The design without memory looks best, but by reasoning makes a 40 ms body or a distant office lose several attempts each time. Once it honours those, its wasted turns fill the plan's time.
 
 ## On real processes
 
@@ -60,6 +60,11 @@ One process runs for a tenth of the time during two thirds of the run. Every ans
 
 On six separate servers both builds ran at once, with workstation machines that lost 0.3 to 1.1 cores. In the one slot of four with a backlog the plan took 942/5,407 before and 183/3,228 after.
 The other slots had 40/103, 44/307 and 38/123 before, and 38/100, 41/144 and 35/117 after.
+
+## Fewer heartbeats
+
+A client sent a heartbeat at any tick that found it with a reservation, though most last 30 ms and their lease is a second. It now waits until one is two ticks old.
+With 1,300 simulated updates a second from 100 workstations, heartbeats fell from 90 a second to 35 at a round trip of 3 ms, and from 165 to 68 at 6 ms.
 
 ## What failed
 

@@ -4,8 +4,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Arrays;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -23,7 +23,10 @@ public final class Leases {
 
   private record Received(Reply.Stamp stamp, long nanos, boolean isMovedOn) {}
 
-  private final Set<Long> reservations = new ConcurrentSkipListSet<>();
+  /** By id, the tick after which each was asked for. */
+  private final Map<Long, Long> reservations = new ConcurrentSkipListMap<>();
+
+  private volatile long ticks;
 
   /** The incarnation that holds locks, or 0. */
   private volatile long lockingClient;
@@ -44,7 +47,7 @@ public final class Leases {
   private boolean idle;
 
   public void addReservation(long id) {
-    reservations.add(id);
+    reservations.put(id, ticks);
   }
 
   public void removeReservation(long id) {
@@ -118,15 +121,22 @@ public final class Leases {
   }
 
   /** Whether a heartbeat is due. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the client's lock writes.
   boolean tick(long[] pins) {
+    ticks++;
     ticksSinceCall++;
     ticksSinceHeartbeat++;
     idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
-        || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
+        || (ticksSinceHeartbeat >= RESERVING_TICKS && hasLastingReservation())
         || (announced.length > 0 && !Arrays.equals(pins, announced))
         || (pins.length > 0 && ticksSinceHeartbeat >= PINNING_TICKS)
         || (lockingClient != 0 && ticksSinceHeartbeat >= LOCKING_TICKS);
+  }
+
+  /** Most end within a tick, long before the lease that they began with. */
+  private boolean hasLastingReservation() {
+    return reservations.values().stream().anyMatch(since -> ticks - since >= RESERVING_TICKS);
   }
 
   /** Passes over the ticks before an idle client's next heartbeat, and returns how many. */
@@ -160,6 +170,6 @@ public final class Leases {
   }
 
   private long[] heldReservations() {
-    return reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
+    return reservations.keySet().stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
   }
 }
