@@ -114,7 +114,9 @@ final class RealHost implements Host, Closeable {
     sender = network.senderFor(Agent.CORE);
     readers = readingThreads("keelson-read-");
     historyReaders = readingThreads("keelson-history-");
-    wakeDelay = new WakeDelay(Background.threads(Thread.ofPlatform().name("keelson-sleeper").daemon().factory()));
+    wakeDelay =
+        new WakeDelay(
+            Background.threads(Thread.ofPlatform().name("keelson-sleeper").daemon().factory()));
   }
 
   private static ExecutorService readingThreads(String name) {

@@ -26,7 +26,10 @@ final class LateLeader {
     return ownMicros > FACTOR * otherMicros + MARGIN_MICROS;
   }
 
-  /** Takes the wake-up delays at each pulse, and tells whether to hand over. Only a minority can stand out. */
+  /**
+   * Takes the wake-up delays at each pulse, and tells whether to hand over. Only a minority can
+   * stand out.
+   */
   boolean review(boolean leading, long ownMicros, Collection<Long> peersMicros, long now) {
     long[] known = peersMicros.stream().mapToLong(m -> m).filter(m -> m > 0).sorted().toArray();
     if (!leading || known.length == 0 || !isMuchLater(ownMicros, known[known.length / 2])) {

@@ -231,10 +231,14 @@ public final class Outliers {
   private void handOverIfLate() {
     long ownMicros = prober.wakeDelayMicros();
     Map<Integer, Long> peers = prober.peersWakeDelays();
-    if (lateLeader.review(leads() && !prober.ofPeers().isEmpty(), ownMicros, peers.values(), context.now())) {
+    if (lateLeader.review(
+        leads() && !prober.ofPeers().isEmpty(), ownMicros, peers.values(), context.now())) {
       raft.handOver(node -> LateLeader.isMuchLater(ownMicros, peers.getOrDefault(node, 0L)));
       if (!leads()) {
-        LOG.info("Node {} hands over, since its machine wakes threads {} us late", context.node(), ownMicros);
+        LOG.info(
+            "Node {} hands over, since its machine wakes threads {} us late",
+            context.node(),
+            ownMicros);
         lateLeader.onHandedOver(context.now());
       }
     }

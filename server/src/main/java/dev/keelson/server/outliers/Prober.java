@@ -124,7 +124,7 @@ final class Prober {
                   raft.appliedIndex(),
                   vitals,
                   context.holdsWritesBack(),
- wakeDelayMicros()));
+                  wakeDelayMicros()));
           peer.echoMicros = NO_ECHO;
         });
     return vitals;

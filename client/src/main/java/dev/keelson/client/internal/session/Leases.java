@@ -170,6 +170,9 @@ public final class Leases {
   }
 
   private long[] heldReservations() {
-    return reservations.keySet().stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
+    return reservations.keySet().stream()
+        .limit(Limits.HEARTBEAT_ITEMS)
+        .mapToLong(id -> id)
+        .toArray();
   }
 }
