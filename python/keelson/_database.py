@@ -1,6 +1,7 @@
 """A connection to a cluster."""
 
 import atexit
+import math
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -25,6 +26,7 @@ T = TypeVar("T")
 
 _PROTOCOL_VERSION = 1
 _MEMBERS_A_READ = 4096
+_LONGEST_AGE_SECONDS = 1e9
 
 
 @dataclass(frozen=True)
@@ -61,7 +63,17 @@ class Database:
         With `at`, the name of a baseline or the number of a commit, it reads that past state.
         """
         view = partial(View, copies=self._copies, is_past=at is not None)
-        return self._transact("read", lambda run: body(view(run)), at)[0]
+        return self._transact("read", lambda run: body(view(run)), at=at)[0]
+
+    def read_recent(self, body: Callable[[View], T], *, max_age: float) -> T:
+        """Reads a consistent snapshot of at most `max_age` seconds, for a display.
+
+        It has this client's own commits, and is renewed in the background. So it waits for the
+        cluster only at first, for objects that are not cached, and once it is too old.
+        """
+        millis = math.floor(min(max_age, _LONGEST_AGE_SECONDS) * 1000)
+        view = partial(View, copies=self._copies)
+        return self._transact("read", lambda run: body(view(run)), maxAgeMillis=millis)[0]
 
     def update(self, body: Callable[[Transaction], T]) -> T:
         """Runs a transaction, again after each conflict, until it commits or the timeout passes."""
@@ -136,7 +148,7 @@ class Database:
         """Reads the members for an index that is not complete yet, some in each transaction."""
 
         def read(body: Callable[[View], T]) -> T:
-            exchange = Exchange(self._pipe, "read", None)  # The caller may be in a body.
+            exchange = Exchange(self._pipe, "read")  # The caller may be in a body.
             return exchange.complete(lambda run: body(View(run, self._copies)))[0]
 
         def unindexed(view: View) -> list[int]:
@@ -155,15 +167,13 @@ class Database:
                     " __post_init__ drops or rounds."
                 )
 
-    def _transact(
-        self, kind: str, body: Callable[[Run], T], at: str | int | None = None
-    ) -> tuple[T, int]:
+    def _transact(self, kind: str, body: Callable[[Run], T], **options: object) -> tuple[T, int]:
         thread = threading.get_ident()
         if thread in self._threads_in_bodies:
             raise RuntimeError("A body cannot start a transaction. Use the one that it was given.")
         try:
             self._threads_in_bodies.add(thread)
-            return Exchange(self._pipe, kind, at).complete(body)
+            return Exchange(self._pipe, kind, **options).complete(body)
         finally:
             self._threads_in_bodies.discard(thread)
 

@@ -57,10 +57,10 @@ class Run:
 class Exchange:
     """A transaction, through all its runs."""
 
-    def __init__(self, pipe: Pipe, kind: str, at: str | int | None) -> None:
+    def __init__(self, pipe: Pipe, kind: str, **options: object) -> None:
         self._pipe = pipe
         self._kind = kind
-        self._at = at
+        self._options = options
         self._id = pipe.new_id()
         self.has_ended = False
 
@@ -70,7 +70,7 @@ class Exchange:
     def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
         """Returns the result of the run that committed, and the commit's number."""
         try:
-            answer = self._pipe.send(self._kind, {"id": self._id, "at": self._at}).answer()
+            answer = self._pipe.send(self._kind, {"id": self._id, **self._options}).answer()
             if "error" in answer:
                 self.has_ended = True
                 raise error_in(answer)

@@ -99,6 +99,8 @@ public final class Bridge {
       case "read", "update" -> {
         if (call.op().equals("update") && call.has("at")) {
           throw new IllegalArgumentException("The past can only be read");
+        } else if (call.has("maxAgeMillis") && (call.op().equals("update") || call.has("at"))) {
+          throw new IllegalArgumentException("Only a read of the present takes a maximum age");
         }
         RemoteBody body =
             new RemoteBody(

@@ -1,5 +1,7 @@
 package dev.keelson.bridge;
 
+import java.util.function.Function;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
 import dev.keelson.objects.Documents;
@@ -107,11 +109,14 @@ final class RemoteBody {
         return Commit.NONE;
       }
     }
-    return db.read(
+    Function<ObjectView, Long> body =
         view -> {
           serve(view);
           return Commit.NONE;
-        });
+        };
+    return current.has("maxAgeMillis")
+        ? db.readRecent(Duration.ofMillis(current.number("maxAgeMillis")), body)
+        : db.read(body);
   }
 
   private void serveUpdate(ObjectTransaction tx) {

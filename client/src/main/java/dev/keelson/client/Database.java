@@ -70,6 +70,27 @@ public interface Database extends AutoCloseable {
   <T extends @Nullable Object> T read(Function<View, T> body);
 
   /**
+   * Reads a consistent snapshot that may be slightly old, for a display. It is no transaction, and
+   * waits for the cluster only if the body needs an object that is not cached, or if the client has
+   * no snapshot that is young enough, as at the first call.
+   *
+   * <p>The snapshot has every commit that was acknowledged {@code maxAge} or more before the call.
+   * It also has this client's own commits, the changes that its watches have reported, and all that
+   * earlier calls of this method saw. It may be older than what {@link #read} has shown.
+   *
+   * <p>Until a minute after the last call, the client renews the snapshot eight times in {@code
+   * maxAge}, between one and ten times a second. It first fetches the changes to what such calls
+   * have read in the last 10 s, and the small objects that those changes add references to. So
+   * allow an age of ten round trips, or as long an outage as the display should ride out.
+   *
+   * <p>The body runs again only if the servers no longer have the snapshot, or after a restore.
+   *
+   * @throws UnavailableException if it has to wait, and no node answers within the timeout
+   * @throws IllegalStateException in the body of an update or edit, since nothing validates it
+   */
+  <T extends @Nullable Object> T readRecent(Duration maxAge, Function<View, T> body);
+
+  /**
    * Runs a transaction, again after each conflict, until it commits or the timeout passes.
    *
    * <p>It reserves hot objects before it reads them, and after conflicts it reserves everything

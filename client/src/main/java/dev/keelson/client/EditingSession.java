@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -194,6 +195,22 @@ public interface EditingSession extends AutoCloseable {
   Edit write(String label, Consumer<Transaction> body);
 
   /**
+   * Like {@link #update}, on what {@link #readRecent} shows, so that it need not wait for the
+   * cluster. The save validates all that it read: the edit clashes if any of that had already
+   * changed, just as if it changes afterwards. What the body throws may come of the old snapshot.
+   *
+   * <p>It still waits for objects that are not cached, for the client's first new ids, for a save
+   * that is under way, and for the session's file and the cache file to be synced. In an
+   * alternative, it waits for its commit. Without a snapshot that is young enough, it is an {@link
+   * #update}, offline too.
+   */
+  <T extends @Nullable Object> T updateRecent(
+      Duration maxAge, String label, Function<Transaction, T> body);
+
+  /** Like {@link #updateRecent} for a body without a result. */
+  Edit writeRecent(Duration maxAge, String label, Consumer<Transaction> body);
+
+  /**
    * Like {@link Database#read}, with the edits laid over the present database. An edit that clashes
    * is still shown.
    *
@@ -201,6 +218,12 @@ public interface EditingSession extends AutoCloseable {
    *     since such an edit may refer to what a colleague has deleted.
    */
   <T extends @Nullable Object> T read(Function<View, T> body);
+
+  /**
+   * Like {@link #read}, over the snapshot of {@link Database#readRecent}. That is never older than
+   * what this session has shown online, or than the versions that its edits have read.
+   */
+  <T extends @Nullable Object> T readRecent(Duration maxAge, Function<View, T> body);
 
   /** Like {@link Database#offline}, with the edits laid over it. */
   View offline();

@@ -72,6 +72,16 @@ public final class Keelson implements AutoCloseable {
   }
 
   /**
+   * Reads a consistent snapshot of at most this age, for a display. On cached objects it does not
+   * wait for the cluster.
+   *
+   * @see Database#readRecent
+   */
+  public <T extends @Nullable Object> T readRecent(Duration maxAge, Function<ObjectView, T> body) {
+    return database.readRecent(maxAge, view -> body.apply(new ObjectView(view)));
+  }
+
+  /**
    * Runs a transaction, again after each conflict, until it commits or the timeout passes.
    *
    * @see Database#update

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -190,6 +191,12 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   @Override
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     return this.<T>inOneHistory(cache -> runner.read(cache, body));
+  }
+
+  @Override
+  public <T extends @Nullable Object> T readRecent(Duration maxAge, Function<View, T> body) {
+    long maxAgeNanos = RecentSnapshot.nanosOf(maxAge);
+    return this.<T>inOneHistory(cache -> runner.readRecent(cache, maxAgeNanos, body));
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * order, that name a page close to those already seen. Page numbers start at random, so other data
  * hardly ever does.
  */
-final class References {
+public final class References {
   private static final VarHandle BIG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LITTLE =
@@ -35,7 +35,7 @@ final class References {
   private long[] highest = {};
 
   /** Learns where ids lie from a page that is in use. */
-  void learn(long page) {
+  public void learn(long page) {
     int shard = Ids.shardOfPage(page);
     if (!canHoldObjects(page)) {
       return;
@@ -52,7 +52,7 @@ final class References {
   }
 
   /** Tells of each id in a range of bytes, in order. */
-  void find(byte[] bytes, int from, int to, LongConsumer found) {
+  public void find(byte[] bytes, int from, int to, LongConsumer found) {
     if (to - from > TYPED.length
         && Arrays.equals(bytes, from, from + TYPED.length, TYPED, 0, TYPED.length)) {
       findTagged(bytes, from, to, found);

@@ -293,6 +293,10 @@ public final class OfflinePicture {
     lastReported = Math.max(lastReported, number);
   }
 
+  public long lastReported() {
+    return lastReported;
+  }
+
   /** The page, or an older version on it, has come, gone or changed in any way. */
   void onChanged(long page) {
     if (isKept) {

@@ -111,7 +111,7 @@ final class Displays {
     this.outcomes = outcomes;
   }
 
-  <T extends @Nullable Object> T read(Function<View, T> body) {
+  <T extends @Nullable Object> T read(long maxAgeNanos, Function<View, T> body) {
     state.keeper.checkOpen();
     state.keeper.verify(true);
     while (true) {
@@ -120,7 +120,12 @@ final class Displays {
       boolean wasVoid = cache.isVoid();
       AtomicReference<@Nullable Run<Boolean>> failed = new AtomicReference<>();
       try {
-        Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body, failed));
+        Function<View, Run<T>> display = view -> display((Attempt) view, body, failed);
+        Run<T> run =
+            maxAgeNanos == Editor.PRESENT
+                ? shared.runner.read(cache, display)
+                : shared.runner.readRecent(cache, maxAgeNanos, display);
+        shared.recent.stayFrom(cache, run.snapshot);
         // A rebase begins under this monitor, so no number of the old history is noted after it.
         synchronized (state.shownVersions) {
           if (cache.isVoid()) {

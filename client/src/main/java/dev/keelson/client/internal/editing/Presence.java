@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
@@ -19,6 +21,20 @@ final class Presence {
 
   Presence(SessionState state) {
     this.state = state;
+  }
+
+  /** Like {@link #await}, with {@link Attempt#ANY_PRESENT} for the recent snapshot. */
+  long awaitRecent(long maxAgeNanos, Deadline deadline) {
+    RecentSnapshot recent = state.shared.recent;
+    Cache cache = state.log.cache;
+    if (!recent.isWithin(cache, maxAgeNanos)) {
+      RecentSnapshot.Moment asked = recent.now();
+      if (await(deadline) == Draft.OFFLINE) {
+        return Draft.OFFLINE;
+      }
+      recent.onPresent(cache, asked);
+    }
+    return Attempt.ANY_PRESENT;
   }
 
   /** A read index, or {@link Draft#OFFLINE}. Only the first edit of an outage waits. */

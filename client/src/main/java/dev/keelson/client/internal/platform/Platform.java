@@ -16,6 +16,11 @@ public interface Platform {
   /** Monotonic time. */
   long nanoTime();
 
+  /** The time of day, which may jump. Unlike {@link #nanoTime}, it goes on during a suspend. */
+  default long wallMillis() {
+    return 0;
+  }
+
   long randomLong();
 
   /** Whether to do now what is safe at any time, and seldom pays. Only a simulation says yes. */

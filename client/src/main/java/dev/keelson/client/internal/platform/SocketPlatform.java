@@ -51,6 +51,11 @@ public final class SocketPlatform implements Platform {
   }
 
   @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long randomLong() {
     return ThreadLocalRandom.current().nextLong() ^ salt;
   }

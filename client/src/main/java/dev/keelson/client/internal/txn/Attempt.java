@@ -46,6 +46,9 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   /** In place of a read index's number, while none has been sent since the caller's call began. */
   static final long NO_READ_INDEX = Long.MAX_VALUE;
 
+  /** In place of a read index's number, for an attempt that need not see the present. */
+  public static final long ANY_PRESENT = -2;
+
   private static final long PIN_AFTER_NANOS = 1_000_000_000;
 
   /** Up to this many pages, a check is cheap enough for every miss. */
@@ -119,6 +122,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
   private BooleanSupplier mayMove = () -> true;
   private boolean leftBehind;
   private volatile boolean pinned;
+  private @Nullable RecentSnapshot recent;
 
   Attempt(Session session, Fetcher fetcher, Cache cache, long present, ObjectSet hotObjects) {
     super(session, fetcher, cache);
@@ -332,7 +336,17 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
     reads.clear();
     indexedPage = NO_PAGE;
     conflicts.clear();
-    advance(false);
+    if (recent == null) {
+      advance(false);
+    } else {
+      recent.place(this);
+    }
+  }
+
+  /** Puts an attempt that has read nothing at the recent snapshot, which no miss makes it leave. */
+  public final void stayAt(RecentSnapshot snapshot) {
+    recent = snapshot;
+    snapshot.place(this);
   }
 
   /**
@@ -569,7 +583,7 @@ public class Attempt extends OnlineView implements Job.InHistory, TableReader.Sc
 
   @Override
   protected final boolean mayAdvance() {
-    return gainsByAdvancing() && !isKnownStale() && !standsStill();
+    return recent == null && gainsByAdvancing() && !isKnownStale() && !standsStill();
   }
 
   @Override

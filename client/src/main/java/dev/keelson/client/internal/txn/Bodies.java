@@ -48,11 +48,16 @@ public final class Bodies {
     return running.containsKey(platform.currentThread());
   }
 
-  /** Nothing validates an offline read, so a write that rested on one could be stale. */
   public void checkOfflineRead() {
+    checkUnvalidatedRead("offline() and its views");
+  }
+
+  /** Nothing validates such a read, so a write that rested on one could be stale. */
+  void checkUnvalidatedRead(String call) {
     if (updateAround() != null) {
       throw new IllegalStateException(
-          "offline() and its views cannot be used inside the body of an update, write or edit,"
+          call
+              + " cannot be used inside the body of an update, write or edit,"
               + " which could then commit a stale result. Read through the body's own transaction.");
     }
   }

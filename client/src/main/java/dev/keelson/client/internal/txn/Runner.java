@@ -105,6 +105,40 @@ public final class Runner {
     return value;
   }
 
+  /** Runs a body at the {@link RecentSnapshot}, again only if the servers have lost that. */
+  public <T extends @Nullable Object> T readRecent(
+      Cache cache, long maxAgeNanos, Function<View, T> body) {
+    shared.bodies.checkUnvalidatedRead("readRecent");
+    RecentSnapshot recent = shared.recent;
+    if (!recent.isWithin(cache, maxAgeNanos)) {
+      RecentSnapshot.Moment asked = recent.now();
+      shared.fetcher.readIndex(cache, shared.fetcher.newDeadline());
+      recent.onPresent(cache, asked);
+    }
+    for (Attempt earlier = null; ; ) {
+      Attempt attempt =
+          new Attempt(session, shared.fetcher, cache, Attempt.ANY_PRESENT, shared.heat.forRead());
+      attempt.stayAt(recent);
+      if (earlier != null) {
+        attempt.beLastAfter(earlier);
+      }
+      earlier = attempt;
+      long placed = attempt.snapshot();
+      try {
+        Returned<T> returned = run(attempt, body, shared.fetcher.newDeadline());
+        if (returned != null && !attempt.wasInterrupted()) {
+          return returned.value();
+        }
+        session.counters.onRetry();
+      } finally {
+        recent.keepShown(attempt);
+        if (attempt.wasInterrupted() || attempt.snapshot() != placed) {
+          recent.stayFrom(cache, attempt.wasInterrupted() ? cache.through() : attempt.snapshot());
+        }
+      }
+    }
+  }
+
   public <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
     return update(cache, body, null, number -> {});
   }

@@ -24,6 +24,7 @@ public final class Transactions {
   public final Committer committer;
   public final Bodies bodies;
   public final Runner runner;
+  public final RecentSnapshot recent;
   public final SavePace savePace = new SavePace();
   private final long timeoutNanos;
   private @Nullable AllocatedPages space;
@@ -43,6 +44,7 @@ public final class Transactions {
     claims = new ClientClaims(session, registrar, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
+    recent = new RecentSnapshot(session, fetcher);
     runner = new Runner(this);
   }
 
