@@ -1,7 +1,5 @@
 package dev.keelson.bridge;
 
-import java.util.function.Function;
-import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
 import dev.keelson.objects.Documents;
@@ -9,12 +7,14 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -37,6 +36,7 @@ import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Checkouts;
 import dev.keelson.client.internal.txn.Doubt;
+import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;

@@ -1,14 +1,14 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.internal.txn.Attempt;
-import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.view.Fetcher;
 
 /** Decides whether an edit runs on the present database or on the cache. */
