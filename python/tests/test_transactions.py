@@ -43,6 +43,20 @@ class TransactionTest(unittest.TestCase):
     def value(self):
         return self.other.read(lambda view: view.get(self.ref).value)
 
+    def test_a_recent_view_has_own_commits_and_others_once_they_are_as_old_as_its_age(self):
+        count = self.db.update(lambda tx: tx.create(Count(0)))
+
+        def recent(max_age):
+            return self.db.read_recent(lambda view: view.get(count).value, max_age=max_age)
+
+        self.assertEqual(recent(3600), 0)
+        self.db.write(lambda tx: add(tx, count, 1))
+        self.assertEqual(recent(float("inf")), 1)
+        self.other.write(lambda tx: add(tx, count, 1))
+        self.assertEqual(recent(0), 2)
+        self.assertRaises(ValueError, recent, -0.0001)
+        self.assertRaises(RuntimeError, self.db.write, lambda tx: recent(1))
+
     def test_a_reference_to_an_object_that_never_existed_is_refused(self):
         made = []
 

@@ -6,8 +6,10 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.World;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Work on some objects, as ids and bytes. */
 final class Bytes implements Work {
@@ -46,13 +48,21 @@ final class Bytes implements Work {
       }
 
       @Override
-      public void edit(String label, Supplier<Run> runs) {
-        session.write(label, tx -> change(runs.get(), tx));
+      public void edit(String label, @Nullable Duration maxAge, Supplier<Run> runs) {
+        if (maxAge == null) {
+          session.write(label, tx -> change(runs.get(), tx));
+        } else {
+          session.writeRecent(maxAge, label, tx -> change(runs.get(), tx));
+        }
       }
 
       @Override
-      public void display(Supplier<Run> runs) {
-        session.read(view -> look(runs.get(), view));
+      public void display(@Nullable Duration maxAge, Supplier<Run> runs) {
+        if (maxAge == null) {
+          session.read(view -> look(runs.get(), view));
+        } else {
+          session.readRecent(maxAge, view -> look(runs.get(), view));
+        }
       }
 
       @Override

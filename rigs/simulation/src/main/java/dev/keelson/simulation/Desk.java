@@ -12,11 +12,13 @@ import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Operation.Kind;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One editing session, from its first edit to its save. To the oracle a save is one transaction
@@ -34,12 +36,16 @@ final class Desk {
 
   private final Map<String, Run> heldRuns = new HashMap<>();
 
+  /** If set, most of its edits and displays run on the recent snapshot. */
+  private final @Nullable Duration maxAge;
+
   Desk(Workload workload, Seat seat, Work work) {
     this.world = workload.world();
     this.workload = workload;
     this.seat = seat;
     this.session = work.openSession();
     seat.keep(session);
+    maxAge = !workload.isRushing() && world.chance(0.3) ? seat.someAge() : null;
   }
 
   void work() {
@@ -62,6 +68,7 @@ final class Desk {
   private void edit(String label) {
     session.edit(
         label,
+        nextAge(),
         () -> {
           Run run = workload.oracle().newEdit(seat.workstation());
           lastRuns.put(label, run);
@@ -81,7 +88,13 @@ final class Desk {
           attempt(() -> session.raw().discard(world.pick(edits)));
         }
       }
-      case 2, 3, 4, 5 -> seat.transact(Kind.READ, this::display);
+      case 2, 3, 4, 5 -> {
+        if (nextAge() instanceof Duration age) {
+          seat.viewRecent(age, operation -> display(operation, age));
+        } else {
+          seat.transact(Kind.READ, operation -> display(operation, null));
+        }
+      }
       default -> {}
     }
   }
@@ -93,8 +106,13 @@ final class Desk {
     }
   }
 
-  private long display(Operation operation) {
+  private @Nullable Duration nextAge() {
+    return maxAge != null && world.chance(0.8) ? maxAge : null;
+  }
+
+  private long display(Operation operation, @Nullable Duration age) {
     session.display(
+        age,
         () -> {
           Run run = operation.newRun();
           held().forEach(run::show);

@@ -13,6 +13,7 @@ import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -84,13 +85,21 @@ final class IndexWork implements Work {
       }
 
       @Override
-      public void edit(String label, Supplier<Run> runs) {
-        session.write(label, tx -> change(runs.get(), tx));
+      public void edit(String label, @Nullable Duration maxAge, Supplier<Run> runs) {
+        if (maxAge == null) {
+          session.write(label, tx -> change(runs.get(), tx));
+        } else {
+          session.writeRecent(maxAge, label, tx -> change(runs.get(), tx));
+        }
       }
 
       @Override
-      public void display(Supplier<Run> runs) {
-        session.read(view -> look(runs.get(), view, KEYS));
+      public void display(@Nullable Duration maxAge, Supplier<Run> runs) {
+        if (maxAge == null) {
+          session.read(view -> look(runs.get(), view, KEYS));
+        } else {
+          session.readRecent(maxAge, view -> look(runs.get(), view, KEYS));
+        }
       }
 
       @Override

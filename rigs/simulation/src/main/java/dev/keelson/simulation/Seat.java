@@ -23,6 +23,7 @@ import dev.keelson.simulation.oracle.Watching;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,7 @@ final class Seat {
     EXPLICIT(4),
     SNAPSHOT(1),
     OFFLINE(1),
+    REDRAW(2),
     ANY_WAY(10),
     GUARDED(2),
     WATCH(1),
@@ -320,6 +322,7 @@ final class Seat {
         }
       }
       case OFFLINE -> transact(Kind.OFFLINE, this::offline);
+      case REDRAW -> redraw();
       case ANY_WAY -> writer.write(workload.nextWay(), catalogue.some(3));
       case GUARDED -> tolerate(() -> writer.writeGuarded(workload.nextWay(), catalogue.some(2)));
       case PAST -> new Historian(workload, this).browse();
@@ -388,6 +391,35 @@ final class Seat {
     } else {
       getAll(ids);
     }
+  }
+
+  /** Shows the same objects again and again in recent views, and now and then changes one. */
+  private void redraw() {
+    long[] ids = catalogue.some(8);
+    Duration maxAge = someAge();
+    for (int left = world.random().nextInt(2, 12); left > 0 && !workload.isResting(); left--) {
+      viewRecent(
+          maxAge,
+          operation ->
+              database()
+                  .readRecent(
+                      maxAge,
+                      view -> {
+                        Body body = body(operation);
+                        body.read(view, ids);
+                        body.finish(view);
+                        return 0L;
+                      }));
+      if (world.chance(0.15)) {
+        update(new long[0], Arrays.copyOf(ids, 1));
+      } else {
+        workstation.sleep(world.spread(MILLIS, 300 * MILLIS));
+      }
+    }
+  }
+
+  Duration someAge() {
+    return Duration.ofMillis(world.spread(1, 5000) - 1);
   }
 
   /** A read that asks for no commit number, and so makes no round trip for one. */
@@ -499,7 +531,14 @@ final class Seat {
 
   /** Makes a call that returns a commit number or 0, and tells the oracle how it ended. */
   Optional<KeelsonException> transact(Kind kind, ToLongFunction<Operation> call) {
-    Operation operation = oracle.begin(kind, workstation);
+    return complete(oracle.begin(kind, workstation), call);
+  }
+
+  void viewRecent(Duration maxAge, ToLongFunction<Operation> call) {
+    complete(oracle.beginRecent(maxAge, workstation), call);
+  }
+
+  private Optional<KeelsonException> complete(Operation operation, ToLongFunction<Operation> call) {
     try {
       long number = call.applyAsLong(operation);
       operation.returned(number);

@@ -32,6 +32,7 @@ class SimulationTest {
             "index way SAVE",
             "sessions saved",
             "sessions displayed",
+            "recent views that were stale",
             "edits redone",
             "commits undone",
             "claims taken",

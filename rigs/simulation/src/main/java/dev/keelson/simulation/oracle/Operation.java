@@ -14,6 +14,11 @@ public final class Operation {
     READ,
     /** All that it read was still current after the body ended. */
     UPDATE,
+    /**
+     * It saw every commit acknowledged its maximum age before the call, its client's own commits,
+     * and all that its client's earlier calls of this kind saw.
+     */
+    RECENT,
     /** Only that it saw one store snapshot. */
     OFFLINE
   }
@@ -36,6 +41,12 @@ public final class Operation {
   Ending ending = Ending.NONE;
   long endedAt = Long.MAX_VALUE;
   long toldNumber;
+
+  /** For {@link Kind#RECENT}: the last tick that was its maximum age before the call. */
+  long agedAt;
+
+  /** Whether its caller was left in doubt, so that only others may know how it ended. */
+  boolean wasInDoubt;
 
   private final long beganMicros;
 
@@ -68,6 +79,7 @@ public final class Operation {
   }
 
   public void inDoubt() {
+    wasInDoubt = true;
     end(Ending.IN_DOUBT);
   }
 
@@ -91,7 +103,7 @@ public final class Operation {
 
   private void end(Ending how) {
     ending = how;
-    endedAt = oracle.tick();
+    endedAt = oracle.tickAtEnd();
     oracle.count(kind + " " + how);
   }
 }

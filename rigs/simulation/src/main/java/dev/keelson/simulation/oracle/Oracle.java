@@ -14,6 +14,7 @@ import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,12 @@ public final class Oracle implements Tap {
   /** From each tick on, the commit number that real time forbids a transaction to precede. */
   private final NavigableMap<Long, Long> floors = new TreeMap<>();
 
+  /** The same for each client's recent views, by what that client has done itself. */
+  private final Map<Workstation, NavigableMap<Long, Long>> ownFloors = new HashMap<>();
+
+  /** By time, the tick at which the last operation ended. */
+  private final NavigableMap<Long, Long> endings = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
   private long ticks;
   private long rewoundAt;
 
@@ -74,6 +81,19 @@ public final class Oracle implements Tap {
   public Operation begin(Operation.Kind kind, Workstation workstation) {
     operations.add(new Operation(this, kind, workstation, world.nowMicros()));
     return operations.getLast();
+  }
+
+  /** Begins a call for a view of at most this age, by the workstation's clock. */
+  public Operation beginRecent(Duration maxAge, Workstation workstation) {
+    Operation operation = begin(Operation.Kind.RECENT, workstation);
+    long ageMicros = workstation.program().trueMicros(maxAge.toNanos() / 1000);
+    operation.agedAt = endings.floorEntry(world.nowMicros() - ageMicros).getValue();
+    return operation;
+  }
+
+  long tickAtEnd() {
+    endings.put(world.nowMicros(), tick());
+    return ticks;
   }
 
   /** A run of an edit's body. It is checked only as part of a save. */
@@ -398,6 +418,10 @@ public final class Oracle implements Tap {
     if (!answered || operation.kind == Operation.Kind.OFFLINE) {
       return;
     }
+    if (operation.kind == Operation.Kind.RECENT) {
+      checkAge(operation);
+      return;
+    }
     Run run = operation.runs.getLast();
     boolean validated =
         operation.kind == Operation.Kind.UPDATE && operation.ending == Ending.RETURNED;
@@ -410,6 +434,41 @@ public final class Oracle implements Tap {
           "commit " + floor + " was known before " + run.explain(history));
     }
     floors.put(operation.endedAt, Math.max(place, floorAt(operation.endedAt)));
+    if (!own.isEmpty() && !operation.wasInDoubt) {
+      raiseOwnFloor(operation, place);
+    }
+  }
+
+  /** A client may not yet know that the history was lost, so nothing is asked after a rewind. */
+  private void checkAge(Operation operation) {
+    if (rewoundAt != 0) {
+      return;
+    }
+    Run run = operation.runs.getLast();
+    BitSet snapshots = run.snapshots(history);
+    long aged = floorAt(operation.agedAt);
+    long own = ownFloorAt(operation.workstation, operation.beganAt);
+    long place = snapshots.nextSetBit((int) Math.max(aged, own));
+    if (place < 0) {
+      throw new Violation(
+          "age",
+          "commit %d was old enough, and its client had seen %d, before %s"
+              .formatted(aged, own, run.explain(history)));
+    }
+    if (snapshots.nextSetBit((int) floorAt(operation.beganAt)) < 0) {
+      count("recent views that were stale");
+    }
+    raiseOwnFloor(operation, place);
+  }
+
+  private void raiseOwnFloor(Operation ended, long place) {
+    long floor = Math.max(place, ownFloorAt(ended.workstation, ended.endedAt));
+    ownFloors.computeIfAbsent(ended.workstation, _ -> new TreeMap<>()).put(ended.endedAt, floor);
+  }
+
+  private long ownFloorAt(Workstation workstation, long tick) {
+    var entry = ownFloors.getOrDefault(workstation, new TreeMap<>()).floorEntry(tick);
+    return entry == null ? 0 : entry.getValue();
   }
 
   private void checkLock(Holding holding) {

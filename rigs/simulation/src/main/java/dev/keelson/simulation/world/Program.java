@@ -25,7 +25,7 @@ public final class Program {
   }
 
   /** The true time that it takes this clock to advance so far, at least. */
-  long trueMicros(long localMicros) {
+  public long trueMicros(long localMicros) {
     return (long) (Math.clamp(localMicros, 0, 1L << 40) / clockRate) + 2;
   }
 
