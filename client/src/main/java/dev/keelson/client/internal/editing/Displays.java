@@ -125,7 +125,9 @@ final class Displays {
             maxAgeNanos == Editor.PRESENT
                 ? shared.runner.read(cache, display)
                 : shared.runner.readRecent(cache, maxAgeNanos, display);
-        shared.recent.stayFrom(cache, run.snapshot);
+        if (maxAgeNanos == Editor.PRESENT) {
+          shared.recent.stayFrom(cache, cache.through());
+        }
         // A rebase begins under this monitor, so no number of the old history is noted after it.
         synchronized (state.shownVersions) {
           if (cache.isVoid()) {
