@@ -42,8 +42,7 @@ class RecentViewModelTest {
   static final SessionYard YARD = BOB.update(SessionYard::new);
 
   private final Random random = new Random(0);
-  private final List<Map<Item, Object>> history =
-      new ArrayList<>(List.of(present(BOB)));
+  private final List<Map<Item, Object>> history = new ArrayList<>(List.of(present(BOB)));
   private final List<Made> edits = new ArrayList<>();
 
   /** The earliest place in the history that a view may show. */
@@ -160,7 +159,8 @@ class RecentViewModelTest {
               return seen;
             });
     check(reads, edits);
-    edits.add(new Made(reads, value.equals(reads.get(written)) ? Map.of() : Map.of(written, value)));
+    edits.add(
+        new Made(reads, value.equals(reads.get(written)) ? Map.of() : Map.of(written, value)));
   }
 
   private boolean change(Keelson who) {
