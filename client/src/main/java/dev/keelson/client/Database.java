@@ -75,8 +75,9 @@ public interface Database extends AutoCloseable {
    * no snapshot that is young enough, as at the first call.
    *
    * <p>The snapshot has every commit that was acknowledged {@code maxAge} or more before the call.
-   * It also has this client's own commits, the changes that its watches have reported, and all that
-   * earlier calls of this method saw. It may be older than what {@link #read} has shown.
+   * It also has this client's own commits, those before its locks and claims, the changes that its
+   * watches have reported, and all that earlier calls of this method saw. It may be older than what
+   * {@link #read} has shown.
    *
    * <p>Until a minute after the last call, the client renews the snapshot eight times in {@code
    * maxAge}, between one and ten times a second. It first fetches the changes to what such calls

@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
@@ -26,11 +27,12 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.core.LaterCommits;
-import dev.keelson.server.core.Salvage;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Eras;
@@ -745,40 +747,122 @@ class SecondSiteTest {
   }
 
   @Test
-  void afterALongOutageTheMirrorsCopyAgainAndMeanwhileSalvageHasTheLastCut() throws Exception {
+  @ExpectedToFail(
+      value = "The old site has given up its shards, and the new one has too few votes",
+      withExceptions = AssertionError.class)
+  void commitsGoOnIfTheLinkIsCutDuringASwitchOver() {
     addSecondSite();
-    long cut = ann.increment(counter);
-    sites.awaitMirrored();
+    sites.switchOver();
     sites.cutLink(Network.Cut.DROPS);
-    while (scene.leader().status().commitNumber() < cut + 1000) {
-      ann.increment(counter);
+    assertThatNoException().isThrownBy(() -> connect(options -> options).increment(counter));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "There is no witness, so a site that is cut off cannot know of a take-over",
+      withExceptions = AssertionError.class)
+  void anOldSiteThatIsCutOffTakesNoCommitAfterATakeOver() {
+    addSecondSite();
+    loseMainSiteAfter(() -> 0);
+    yard.forEach(Machine::start);
+    assertThatExceptionOfType(KeelsonException.class)
+        .isThrownBy(() -> scene.connect(yard.getFirst()).increment(counter));
+  }
+
+  @Test
+  void mirrorsBehindAFullLinkSuggestNoTakeOver() {
+    addSecondSite();
+    sites.narrowLink(20 << 10);
+    for (int i = 0; i < 20; i++) {
+      createParts(30);
+      world.run(SECONDS);
+      assertThat(complaintsOfMirrors()).doesNotContain("take-over");
     }
-    world.run(3 * SECONDS);
-    boolean[] copies = {false};
+    sites.cutLink(Network.Cut.DROPS);
+    scene.await("the advice", () -> complaintsOfMirrors().contains("take-over"));
+  }
+
+  @Test
+  void aSessionWithObjectsInAShardThatWasLostIsSaved() {
+    addSecondSite();
+    Path file = folder.resolve("session");
+    loseMainSiteAfter(
+        () -> {
+          scene.order(scene.leader(), new Request.Admin.Provision(3, 1000));
+          long near = Ids.of(Ids.pageOf(3, 500), 0);
+          return connect(options -> options)
+              .call(
+                  db -> {
+                    db.write(tx -> ((Tx) tx).createAt(near, new byte[1]));
+                    try (EditingSession session = db.edit(file)) {
+                      session.write(
+                          "part",
+                          tx -> {
+                            long part = tx.create(new byte[] {4}, near);
+                            assertThat(Ids.shard(part)).isEqualTo(3);
+                            tx.setRoot("part", part);
+                          });
+                    }
+                    return 0L;
+                  });
+        });
+    assertThat(ann.read(counter)).isZero();
+    ann.call(
+        db -> {
+          try (EditingSession session = db.edit(file)) {
+            EditingSession.Clash clash = session.clashes().getFirst();
+            assertThat(clash.type()).isEqualTo(EditingSession.Clash.UNVERIFIED);
+            session.keepMine(clash);
+            return session.save();
+          }
+        });
+    assertThat(ann.read(ann.call(db -> db.read(view -> view.root("part").orElseThrow()))))
+        .isEqualTo(4);
+  }
+
+  @Test
+  void aSiteWhoseDisksAreAllFullMovesToNewMirrors() {
+    addSecondSite();
+    List<Machine> full = sites.second();
+    full.forEach(mirror -> mirror.setDiskFull(true));
+    createParts(100);
+    for (int i = 0; i < 3; i++) {
+      sites.addMirror();
+    }
+    full.forEach(node -> scene.order(scene.leader(), new Request.Admin.DrainNode(node.id())));
+    long commit = ann.increment(counter);
+    scene.await("the cut", () -> sites.measure("mirrored_commit") >= commit);
+  }
+
+  /** The old site's voters alone log it, and after their restart they send snapshots. */
+  @Test
+  void theHistoryKeepsACommitThatWasMadeWhileTheVotesMoved() {
+    addSecondSite();
+    Set<Class<?>> lost = new HashSet<>(Set.of(PeerMessage.Appended.class));
     cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return copies[0] || !(message instanceof PeerMessage.ReadResult) || to <= yard.size();
+            return Math.max(from, to) <= yard.size()
+                || lost.stream().noneMatch(kind -> kind.isInstance(message));
           }
         });
-    sites.mendLink();
+    world.run(SECONDS); // A node that does not answer the leader is given no vote.
+    sites.switchOver();
     scene.await(
-        "snapshots",
-        () -> sites.second().stream().allMatch(node -> node.status().commitNumber() > cut));
-    world.run(3 * SECONDS);
-
-    assertThat(sites.measure("mirror_ready")).isZero();
-    sites.second().forEach(Machine::crash);
-    assertThat(
-            new Salvage(
-                    sites.second().stream().map(node -> Wreck.of(cluster, node)).toList(), false)
-                .commitNumber())
-        .isGreaterThanOrEqualTo(cut);
-
-    copies[0] = true;
-    sites.second().forEach(Machine::start);
+        "the swap",
+        () -> sites.main().stream().allMatch(node -> node.status().members().size() == 3));
+    lost.add(PeerMessage.ToLog.class);
+    long before = scene.leader().status().commitNumber();
+    var _ = ann.startIncrement(counter);
+    scene.await("the commit", () -> yard.getFirst().status().commitNumber() > before);
+    world.run(3 * SECONDS); // They checkpoint.
+    yard.forEach(Machine::crash);
+    yard.forEach(Machine::start);
+    lost.clear();
     sites.awaitMirrored();
+    world.run(5 * SECONDS);
+    assertThat(ann.<Long>call(db -> db.history().oldest())).isZero();
   }
 
   @Test
@@ -804,6 +888,10 @@ class SecondSiteTest {
     assertThatExceptionOfType(KeelsonException.class)
         .isThrownBy(() -> awaitSecondSite(ann, ann.increment(counter)))
         .withMessageContaining("no second site");
+  }
+
+  private String complaintsOfMirrors() {
+    return sites.second().stream().map(mirror -> mirror.status().waiting()).toList().toString();
   }
 
   private void addSecondSite() {

@@ -39,6 +39,9 @@ public class Attempt extends OnlineView {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
+
+    /** A listener is about to be told what such an attempt has read. */
+    void onReporting(Attempt ended);
   }
 
   /** In place of a read index's number, while none has been sent since the caller's call began. */
