@@ -32,7 +32,15 @@ An edit that asks for it is a `Draft` at the same snapshot. Nothing else about i
 
 Three nodes and the clients shared four cores of a busy machine, with a proxy that adds 240 ms. So the waits are exact, and the other times are upper bounds. A display of 403 parts was redrawn 50 times a second with an age of 5 s. A colleague moved nine of them a second, and added and deleted one.
 
-FIGURES
+| Median / 99th percentile, ms | 8,060 parts, present | recent | 1,209,000 parts, present | recent |
+|---|---|---|---|---|
+| Bytes, by ids | 490 / 491 | 0.3 / 0.5 | 488 / 494 | 0.3 / 0.6 |
+| Typed, by a box query | 497 / 513 | 1.5 / 5.4 | 495 / 500 | 3.6 / 9.9 |
+| The same in a session | 502 / 502 | 1.9 / 4.1 | 513 / 752 | 6.0 / 10.5 |
+| A step of a drag | 251 / 258 | 2.9 / 11.6 | 250 / 253 | 2.7 / 7.9 |
+| Python, by a key | 251 / 505 | 5.3 / 15.4 | 250 / 256 | 4.6 / 9.8 |
+
+One of the 3,700 recent calls waited for the cluster, a step of the drag on the large ship. Recent redraws made 1.6 to 1.9 requests a second, where `read` made 6 for two frames. Both received about 9 kB a second.
 
 ## What went wrong
 
