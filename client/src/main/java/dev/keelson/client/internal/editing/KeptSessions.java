@@ -34,6 +34,7 @@ public final class KeptSessions {
     Editor editor = register(state, keeper);
     try {
       editor.lock.alone(() -> keeper.start(editor.outcomes));
+      shared.recent.stayFromNow(state.log.cache);
       return editor;
     } catch (RuntimeException | Error e) {
       editor.close();

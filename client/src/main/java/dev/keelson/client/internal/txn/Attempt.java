@@ -39,10 +39,16 @@ public class Attempt extends OnlineView {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
+
+    /** A listener is about to be told what such an attempt has read. */
+    void onReporting(Attempt ended);
   }
 
   /** In place of a read index's number, while none has been sent since the caller's call began. */
   static final long NO_READ_INDEX = Long.MAX_VALUE;
+
+  /** In place of a read index's number, for an attempt that need not see the present. */
+  public static final long ANY_PRESENT = -2;
 
   private static final long PIN_AFTER_NANOS = 1_000_000_000;
 
@@ -117,6 +123,7 @@ public class Attempt extends OnlineView {
   private BooleanSupplier mayMove = () -> true;
   private boolean leftBehind;
   private volatile boolean pinned;
+  private @Nullable RecentSnapshot recent;
 
   Attempt(Session session, Fetcher fetcher, Cache cache, long present, ObjectSet hotObjects) {
     super(session, fetcher, cache);
@@ -325,7 +332,17 @@ public class Attempt extends OnlineView {
     reads.clear();
     indexedPage = NO_PAGE;
     conflicts.clear();
-    advance(false);
+    if (recent == null) {
+      advance(false);
+    } else {
+      recent.place(this);
+    }
+  }
+
+  /** Puts an attempt that has read nothing at the recent snapshot, which no miss makes it leave. */
+  public final void stayAt(RecentSnapshot snapshot) {
+    recent = snapshot;
+    snapshot.place(this);
   }
 
   /**
@@ -562,7 +579,7 @@ public class Attempt extends OnlineView {
 
   @Override
   protected final boolean mayAdvance() {
-    return gainsByAdvancing() && !isKnownStale() && !standsStill();
+    return recent == null && gainsByAdvancing() && !isKnownStale() && !standsStill();
   }
 
   @Override
