@@ -7,6 +7,8 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.draft.Draft;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.view.Fetcher;
 
 /** Decides whether an edit runs on the present database or on the cache. */
@@ -19,6 +21,20 @@ final class Presence {
 
   Presence(SessionState state) {
     this.state = state;
+  }
+
+  /** Like {@link #await}, with {@link Attempt#ANY_PRESENT} for the recent snapshot. */
+  long awaitRecent(long maxAgeNanos, Deadline deadline) {
+    RecentSnapshot recent = state.shared.recent;
+    Cache cache = state.log.cache;
+    if (!recent.isWithin(cache, maxAgeNanos)) {
+      RecentSnapshot.Moment asked = recent.now();
+      if (await(deadline) == Draft.OFFLINE) {
+        return Draft.OFFLINE;
+      }
+      recent.onPresent(cache, asked);
+    }
+    return Attempt.ANY_PRESENT;
   }
 
   /** A read index, or {@link Draft#OFFLINE}. Only the first edit of an outage waits. */
