@@ -45,6 +45,12 @@ final class Homes {
    */
   private static final double CROWDED = 1.5;
 
+  /** A leader that orders fewer commits a second can stand in for a slow gateway. */
+  private static final int FEW_COMMITS = 4_000;
+
+  /** It then takes this part of what others do. With as many, the hot writers there would wait. */
+  private static final double LEADERS_SHARE = 2.0 / 3;
+
   /** After all nodes have started, each in turn is slow while it compiles and checks caches. */
   private static final long WARM_UP_MICROS = 30_000_000;
 
@@ -72,6 +78,7 @@ final class Homes {
   private HomeTable table = HomeTable.EMPTY;
   private final long warmMicros;
   private long dueMicros;
+  private boolean hasFewCommits;
 
   /** Whether it has heard from everybody since it began to lead. */
   private boolean isInformed;
@@ -95,9 +102,9 @@ final class Homes {
     }
     List<LoadReport> all = members().stream().map(member -> member.load).toList();
     int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
-    if (context.now() >= warmMicros
-        && sessions >= FEW_SESSIONS * all.size()
-        && slow.judge(from, load, all, context.now())) {
+    if (context.now() < warmMicros || sessions < FEW_SESSIONS * all.size()) {
+      slow.forget();
+    } else if (slow.judge(from, load, all)) {
       // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
       move(
           heard,
@@ -145,6 +152,7 @@ final class Homes {
     homes.removeIf(node -> isSpared(node) || context.avoids(node));
     List<WriterLoad> writers =
         loads.values().stream().flatMap(load -> load.writers().stream()).toList();
+    hasFewCommits = writers.stream().mapToLong(writer -> writer.weight() - 1).sum() < FEW_COMMITS;
     table = homes.isEmpty() ? table : HomePlanner.revise(table, topology, homes, writers);
   }
 
@@ -184,14 +192,15 @@ final class Homes {
   /** Sends each of so many sessions to the node that then has the fewest, up to a limit there. */
   private void move(Heard from, int count, int limit) {
     List<Heard> refuges =
-        serving().stream()
+        (hasFewCommits ? members() : serving())
+            .stream()
             .filter(to -> !isClosed(to.node) && !slow.isLate(to.node))
             .filter(to -> to.micros > context.now() - PERIOD_MICROS)
             .toList();
     List<Integer> moves = new ArrayList<>();
     while (moves.size() < count && !refuges.isEmpty()) {
-      Heard to = Collections.min(refuges, Comparator.comparingInt(heard -> heard.sessions));
-      if (to.sessions >= limit) {
+      Heard to = Collections.min(refuges, Comparator.comparingDouble(this::fullness));
+      if (fullness(to) >= limit) {
         break;
       }
       to.sessions++;
@@ -200,6 +209,10 @@ final class Homes {
     if (!moves.isEmpty()) {
       tell(from, 0, 0, moves);
     }
+  }
+
+  private double fullness(Heard heard) {
+    return isSpared(heard.node) ? heard.sessions / LEADERS_SHARE : heard.sessions;
   }
 
   private void tell(Heard to, int emptiest, int permille, List<Integer> moves) {
@@ -227,7 +240,7 @@ final class Homes {
   /** A leader that is spared gets only the hot writers, who are few and need it soon. */
   private boolean isClosed(int node) {
     return context.avoids(node)
-        || (slow.isClosed(node, context.now()) && (!isSpared(node) || slow.isLate(node)));
+        || (slow.isClosed(node) && (!isSpared(node) || slow.isLate(node)));
   }
 
   private boolean isSpared(int node) {

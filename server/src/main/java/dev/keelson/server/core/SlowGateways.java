@@ -8,9 +8,9 @@ import java.util.stream.LongStream;
 
 /**
  * Finds the nodes at which workstations wait much longer than at the others, whether those are busy
- * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is then on
- * probation: it takes workstations only while it is as quick as most. So it gets as many as it can
- * serve, and all of them back once it has recovered.
+ * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is closed
+ * to referrals until it is as quick as most, and no longer: the others need its capacity. See
+ * journal/decisions/the-leader-moves-workstations.md.
  */
 final class SlowGateways {
   private static final double FACTOR = 1.5;
@@ -22,18 +22,15 @@ final class SlowGateways {
   /** Fewer may be a pause of the collector, or an overload that no node limits yet. */
   private static final int EVIDENCE_REPORTS = 3;
 
-  private static final long PROBATION_MICROS = 16_000_000;
-
   private static final class Verdict {
     int lateReports;
-    int quickReports;
-    long probationEndMicros = Long.MIN_VALUE;
+    boolean isClosed;
   }
 
   private final Map<Integer, Verdict> verdicts = new HashMap<>();
 
   /** Tells whether the node is slow now, by a new report and the latest of all gateways. */
-  boolean judge(int node, LoadReport own, Collection<LoadReport> all, long now) {
+  boolean judge(int node, LoadReport own, Collection<LoadReport> all) {
     long usual = median(all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0));
     // Moves add no capacity, and a new session would escape the refusals that end its backlog.
     boolean isOverloaded =
@@ -46,12 +43,13 @@ final class SlowGateways {
             : own.lagMicros() <= median(all.stream().mapToLong(LoadReport::lagMicros));
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
-    verdict.quickReports = isQuick ? verdict.quickReports + 1 : 0;
-    if (verdict.lateReports < EVIDENCE_REPORTS) {
-      return false;
-    }
-    verdict.probationEndMicros = now + PROBATION_MICROS;
-    return true;
+    boolean isSlow = verdict.lateReports >= EVIDENCE_REPORTS;
+    verdict.isClosed = isSlow || (verdict.isClosed && !isQuick);
+    return isSlow;
+  }
+
+  void forget() {
+    verdicts.clear();
   }
 
   /** Whether its last report stood out. */
@@ -59,10 +57,8 @@ final class SlowGateways {
     return verdicts.get(node) instanceof Verdict verdict && verdict.lateReports > 0;
   }
 
-  boolean isClosed(int node, long now) {
-    return verdicts.get(node) instanceof Verdict verdict
-        && now < verdict.probationEndMicros
-        && verdict.quickReports < EVIDENCE_REPORTS;
+  boolean isClosed(int node) {
+    return verdicts.get(node) instanceof Verdict verdict && verdict.isClosed;
   }
 
   private static long median(LongStream values) {
