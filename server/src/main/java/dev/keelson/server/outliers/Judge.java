@@ -39,6 +39,9 @@ final class Judge {
   /** A majority gets by without one disk, and disks often stall for a moment. */
   private static final long DISK_EVIDENCE_MICROS = 1_000_000;
 
+  /** While all disks are full of writes, an fsync may take over a second without being hung. */
+  private static final long FULL_DISK_FSYNC_MICROS = 2_000_000;
+
   /** A node that uses this much of its CPU is late because it is busy, and may soon not be. */
   private static final long BUSY_PERCENT = 50;
 
@@ -84,6 +87,7 @@ final class Judge {
   private long onsetMicros;
   private long symptomMicros;
   private long drainedMicros;
+  private long fullUntilMicros = Long.MIN_VALUE;
 
   /** The time left until then is the evidence that the peers' stalls call for. */
   private long unrestUntilMicros;
@@ -120,6 +124,7 @@ final class Judge {
 
   /** The cluster's links or disks are full, at whatever speed. Its queues say nothing of a node. */
   void onOverload(long now) {
+    fullUntilMicros = now + DRAINING_MICROS;
     drainedMicros = now + DRAINING_MICROS;
   }
 
@@ -166,7 +171,8 @@ final class Judge {
             ? null
             : test(Reason.CPU, Vitals::stallMicros, STALL_MARGIN_MICROS, own, peers);
     boolean queuesBehindItself = isOverworked || movesBulk(own, now);
-    if (found != null || (queuesBehindItself && own.fsyncMicros() < DISK_EVIDENCE_MICROS)) {
+    long hungMicros = now < fullUntilMicros ? FULL_DISK_FSYNC_MICROS : DISK_EVIDENCE_MICROS;
+    if (found != null || (queuesBehindItself && own.fsyncMicros() < hungMicros)) {
       return found;
     }
     found =

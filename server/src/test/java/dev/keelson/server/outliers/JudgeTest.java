@@ -120,6 +120,18 @@ class JudgeTest {
   }
 
   @Test
+  void amongFullDisksOnlyOneThatHangsIsConvicted() {
+    for (int second = 0; second < 10; second++) {
+      judge.onOverload(now);
+      review(1_000, new Vitals(1_000, 0, 500, 10, 0, 1_200_000, 0), SOUND, SOUND);
+      assertThat(judge.diagnosis()).isNull();
+    }
+    judge.onOverload(now);
+    review(1_500, new Vitals(1_000, 0, 500, 10, 0, 2_500_000, 0), SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
+  @Test
   void eachRelapseIsRememberedForLonger() {
     for (long millis : new long[] {3_000, 6_000, 12_000}) {
       review(1_000, STARVED, SOUND, SOUND);

@@ -35,7 +35,7 @@ final class SendWindow {
 
   private static final long BURST_BULK_BYTES = 1 << 20;
 
-  private record OnLink(long call, long sentNanos) {}
+  private record OnLink(long call, long sentNanos, long commitBytes) {}
 
   private record Upload(long bytes, long askedNanos) {}
 
@@ -60,6 +60,11 @@ final class SendWindow {
   private final Line calls = new Line();
   private final ArrayDeque<OnLink> onLink = new ArrayDeque<>();
   private Throughput callsPassed = new Throughput(DELAY_NANOS);
+
+  /** Small requests pass a link that is full of commits in a burst, and say nothing of its speed. */
+  private Throughput commitBytesPassed = new Throughput(DELAY_NANOS);
+
+  private long commitBytes;
   private boolean wary;
   private long fullNanos;
   private long distanceNanos;
@@ -94,7 +99,8 @@ final class SendWindow {
 
   void onSent(Exchange exchange, long call, long now) {
     if (calls.held.containsKey(exchange)) {
-      onLink.add(new OnLink(call, now));
+      onLink.add(new OnLink(call, now, commitBytesOf(exchange)));
+      commitBytes += onLink.getLast().commitBytes;
     } else if (exchange.request instanceof Request.Credit(long ticket, long bytes)) {
       bulkBytes += uploadsByTicket.put(ticket, new Upload(bytes, now)) == null ? bytes : 0;
     }
@@ -115,6 +121,10 @@ final class SendWindow {
     while (onLink.peek() instanceof OnLink first && first.call <= call) {
       onLink.remove();
       callsPassed.onPassed(1, first.sentNanos, now);
+      if (first.commitBytes > 0) {
+        commitBytes -= first.commitBytes;
+        commitBytesPassed.onPassed(first.commitBytes, first.sentNanos, now);
+      }
     }
     if (request instanceof Request.ReturnCredit(long ticket)
         && endCredit(ticket) instanceof Upload upload) {
@@ -156,6 +166,8 @@ final class SendWindow {
     onLink.clear();
     uploadsByTicket.clear();
     bulkBytes = 0;
+    commitBytes = 0;
+    commitBytesPassed = new Throughput(DELAY_NANOS);
     callsPassed = new Throughput(DELAY_NANOS);
     bulkPassed = new Throughput(DELAY_NANOS);
   }
@@ -166,7 +178,9 @@ final class SendWindow {
 
   private boolean maySend(long now) {
     wary &= now - fullNanos < WARY_NANOS;
-    boolean maySend = onLink.size() + 1 <= (wary ? 1 : BURST_CALLS) + callsPassed.lately(now);
+    boolean maySend =
+        onLink.size() + 1 <= (wary ? 1 : BURST_CALLS) + callsPassed.lately(now)
+            && (!wary || commitBytes <= commitBytesPassed.lately(now));
     if (!maySend) {
       fullNanos = now;
     }
@@ -178,12 +192,18 @@ final class SendWindow {
       // Others are waiting for what it has reserved.
       case Request.Commit commit when commit.reservation() != 0 -> null;
       case Request.Commit commit ->
-          Limits.isBulk(Limits.commitBytes(commit.reads(), commit.writes())) ? null : calls;
+          Limits.isBulk(commitBytesOf(exchange)) ? null : calls;
       case Request.Fetch fetch -> calls;
       case Request.Scan scan -> calls;
       case Request.OfLog ofLog -> calls;
       case Request.Credit credit -> credits;
       default -> null;
     };
+  }
+
+  private static long commitBytesOf(Exchange exchange) {
+    return exchange.request instanceof Request.Commit commit
+        ? Limits.commitBytes(commit.reads(), commit.writes())
+        : 0;
   }
 }

@@ -47,6 +47,7 @@ final class BulkStager {
     long creditBytes;
     long unansweredBytes;
     long progressMicros = Long.MIN_VALUE;
+    long grantedMicros;
     boolean asked;
     boolean answered;
     boolean granted;
@@ -195,6 +196,7 @@ final class BulkStager {
       silentAfter.remove(from);
       if (targets.get(from) instanceof Target target) {
         if (result instanceof PeerMessage.CreditResult credit) {
+          target.grantedMicros = target.granted ? target.grantedMicros : context.now();
           target.granted |= target.asked && credit.granted();
           target.answered = true;
           target.saysBackedUp = credit.backedUp();
@@ -218,13 +220,35 @@ final class BulkStager {
           ask(target);
         }
         // Once passed, a node is not waited for again, since that would break the order.
-        target.passed |= !target.granted && (isSilent(target.node) || mayPass(target));
         if (!target.granted && !target.passed) {
-          return;
+          target.passed = isSilent(target.node) || mayPass(target);
+          if (!target.passed) {
+            return;
+          } else if (targets.values().stream().anyMatch(this::hasIdleCredit)) {
+            queueAgain();
+            return;
+          }
         }
       }
       sending = true;
       onCredit.run();
+    }
+
+    private boolean hasIdleCredit(Target target) {
+      return target.granted && context.now() > target.grantedMicros + RENEW_MICROS;
+    }
+
+    /**
+     * A node does not count credit that lies idle, and has granted more. So all commits that waited
+     * for the node that is now passed would otherwise go at once.
+     */
+    private void queueAgain() {
+      for (Target target : targets.values()) {
+        boolean wasPassed = target.passed;
+        withdraw(target);
+        target.passed = wasPassed;
+      }
+      advance();
     }
 
     /** In an outage it asks only the silent, to hear of their return. Then it begins anew. */
