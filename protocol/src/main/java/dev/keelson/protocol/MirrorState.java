@@ -16,6 +16,8 @@ import java.util.List;
  * @param appliedIndex it cannot go back before this entry of the log
  * @param held how far it has both the log and the values on disk
  * @param seenCommit the last commit that it has heard of, with or without its values
+ * @param hasCaughtUp whether it has been up to date since it started. If not, its disk may be an
+ *     old one (I9)
  */
 public record MirrorState(
     int node,
@@ -30,7 +32,8 @@ public record MirrorState(
     long quietMillis,
     long appliedIndex,
     Held held,
-    long seenCommit) {
+    long seenCommit,
+    boolean hasCaughtUp) {
   /** A take-over is refused until the main site has been silent for this long. */
   public static final long QUIET_MILLIS = 1500;
 

@@ -1,5 +1,11 @@
 package dev.keelson.client.internal;
 
+import java.util.Collection;
+
+import java.util.TreeSet;
+
+import java.util.Set;
+
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.TakeOverPlan.Objection;
 import dev.keelson.client.internal.platform.Platform;
@@ -36,10 +42,20 @@ public final class TakeOverRun {
   /** By address, why it did not in the last round. */
   private final Map<String, Reply.Refused> refusals = new TreeMap<>();
 
+  /** The nodes that have answered the last plan, but cannot take part. */
+  private final Set<Integer> bystanders = new TreeSet<>();
+
+  private final Set<Integer> gone = new TreeSet<>();
+
   TakeOverRun(Platform platform, Dialer dialer, List<String> given) {
     this.platform = platform;
     this.dialer = dialer;
     this.given = given;
+  }
+
+  /** Goes on without these nodes, even if they may have commits that the others lack. */
+  public void declareGone(Collection<Integer> nodes) {
+    gone.addAll(nodes);
   }
 
   /** Asks both sites what a take-over would do. It changes nothing. */
@@ -70,6 +86,12 @@ public final class TakeOverRun {
                 });
       }
       TakeOverPlan plan = TakeOverPlan.of(answers.values());
+      if (plan instanceof TakeOverPlan.Ready ready) {
+        bystanders.clear();
+        bystanders.addAll(answers.keySet());
+        ready.nodes().forEach(one -> bystanders.remove(one.node()));
+        plan = unlessAbsentKnowMore(ready);
+      }
       if (!(plan instanceof Objection objection)) {
         return plan;
       } else if (platform.nanoTime() - endNanos > 0) {
@@ -90,6 +112,7 @@ public final class TakeOverRun {
     Map<Integer, MirrorState> promised =
         ask(addressesOf(plan.nodes()), new Admin.LeaveMainSite(database, term));
     TakeOverPlan last = TakeOverPlan.ofSite(List.copyOf(promised.values()));
+    last = last instanceof TakeOverPlan.Ready ready ? unlessAbsentKnowMore(ready) : last;
     if (last instanceof TakeOverPlan.Ready ready) {
       var order = new Admin.TakeOverAt(database, term, ready.candidate().held().index());
       if (ask(addressesOf(List.of(ready.candidate())), order).isEmpty()) {
@@ -102,6 +125,31 @@ public final class TakeOverRun {
   /** Where these nodes have answered. */
   public List<String> addressesOf(List<MirrorState> nodes) {
     return nodes.stream().map(one -> Objects.requireNonNull(addresses.get(one.node()))).toList();
+  }
+
+  /**
+   * A confirmed commit is on most mirrors of its shard. Those may be an absent one, and one that has
+   * since restarted on an old disk.
+   */
+  private TakeOverPlan unlessAbsentKnowMore(TakeOverPlan.Ready plan) {
+    Map<Integer, Boolean> hasCaughtUp = new TreeMap<>();
+    plan.nodes().forEach(one -> hasCaughtUp.put(one.node(), one.hasCaughtUp()));
+    Set<Integer> absent = new TreeSet<>();
+    for (MirrorState.Copies shard : plan.candidate().shards()) {
+      long sure = shard.nodes().stream().filter(node -> hasCaughtUp.getOrDefault(node, false)).count();
+      if (2 * sure <= shard.nodes().size()) {
+        shard.nodes().stream().filter(node -> !hasCaughtUp.containsKey(node)).forEach(absent::add);
+      }
+    }
+    absent.removeAll(bystanders);
+    absent.removeAll(gone);
+    return absent.isEmpty()
+        ? plan
+        : new Objection(
+            ("Start nodes %s first. Others have restarted since they were last up to date, and if"
+                    + " one did so on an old disk, only these have commits that were confirmed at"
+                    + " both sites. To take that risk, name them in --gone.")
+                .formatted(absent));
   }
 
   private Objection withRefusals(String why) {

@@ -148,20 +148,21 @@ final class TwoSites {
   }
 
   /** Runs the command once, as `keelson take-over` does. */
-  TakeOverPlan takeOver() {
-    TakeOverPlan plan = startTakeOver(cluster.addWorkstation(), second).get();
+  TakeOverPlan takeOver(Machine... gone) {
+    TakeOverPlan plan = startTakeOver(cluster.addWorkstation(), second, gone).get();
     if (!(plan instanceof TakeOverPlan.Objection)) {
       swap();
     }
     return plan;
   }
 
-  Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site) {
+  Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site, Machine... gone) {
     ClientOptions options = optionsFor(site);
     return operator.submit(
         () -> {
           try (AdminClient admin = AdminClient.connect(options, operator)) {
             TakeOverRun run = admin.takeOver();
+            run.declareGone(Stream.of(gone).map(Machine::id).toList());
             TakeOverPlan plan = run.plan();
             return plan instanceof TakeOverPlan.Possible possible ? run.carryOut(possible) : plan;
           }

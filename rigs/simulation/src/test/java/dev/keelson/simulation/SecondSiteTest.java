@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.world.Disk;
+
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -197,12 +199,49 @@ class SecondSiteTest {
     yard.forEach(Machine::crash);
     others.forEach(Machine::start);
     world.run(3 * SECONDS);
-    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+    assertThat(sites.takeOver(ahead)).isInstanceOf(TakeOverPlan.Ready.class);
     assertThat(ann.read(counter)).isEqualTo(1);
     long next = ann.increment(counter);
     ahead.start();
 
     scene.await("the late node", () -> ahead.status().commitNumber() >= next);
+  }
+
+  @Test
+  void aMirrorOnAnOldDiskDoesNotStandInForAnAbsentOneThatHasAConfirmedCommit() {
+    addSecondSite();
+    Machine rolledBack = sites.second().get(0);
+    Machine absent = sites.second().get(1);
+    Machine behind = sites.second().get(2);
+    Disk old = rolledBack.disk().afterPowerCut(world);
+    yard.forEach(node -> cluster.network().cut(node.id(), behind.id(), Network.Cut.DROPS));
+    cluster.network().cut(rolledBack.id(), behind.id(), Network.Cut.DROPS);
+    cluster.network().cut(absent.id(), behind.id(), Network.Cut.DROPS);
+    awaitSecondSite(ann, ann.increment(counter));
+    yard.forEach(Machine::crash);
+    absent.crash();
+    rolledBack.replaceDisk(old);
+    rolledBack.start();
+    cluster.network().mendAll();
+
+    assertThat(sites.takeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Objection.class,
+            objection -> assertThat(objection.why()).startsWith("Start nodes [" + absent.id()));
+    absent.start();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(ann.read(counter)).isOne();
+  }
+
+  @Test
+  void aTakeOverNeedsNoAbsentMirrorWhileTheOthersHaveKeptRunning() {
+    addSecondSite();
+    awaitSecondSite(ann, ann.increment(counter));
+    yard.forEach(Machine::crash);
+    sites.second().getFirst().crash();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(ann.read(counter)).isOne();
   }
 
   @Test
@@ -863,6 +902,21 @@ class SecondSiteTest {
     sites.awaitMirrored();
     world.run(5 * SECONDS);
     assertThat(ann.<Long>call(db -> db.history().oldest())).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each shard's part of each checkpoint's history takes round trips of its own",
+      withExceptions = AssertionError.class)
+  void newMirrorsFetchASmallHistoryWithinAMinute() {
+    long[] parts = ann.create(30);
+    for (int second = 0; second < 300; second++) {
+      LongStream.of(parts).limit(6).forEach(ann::increment);
+      world.run(SECONDS);
+    }
+    long beganMicros = world.nowMicros();
+    addSecondSite();
+    assertThat(world.nowMicros() - beganMicros).isLessThan(60 * SECONDS);
   }
 
   @Test

@@ -34,6 +34,9 @@ final class TakeOverSteps {
 
   private boolean hasHeard;
 
+  /** A promise vouches for the disk, but a later run must still know that it may be old. */
+  private boolean hasCaughtUp;
+
   TakeOverSteps(Mirroring.Parts parts, Supplier<Held> mirrored) {
     context = parts.context();
     raft = parts.raft();
@@ -45,6 +48,7 @@ final class TakeOverSteps {
   }
 
   void tick() {
+    hasCaughtUp |= !raft.isRejoining() && !hasLeftMainSite();
     List<Integer> voters = raft.voters();
     hasHeard =
         raft.leader() != 0 || 2 * voters.stream().filter(isHeard::test).count() > voters.size();
@@ -150,7 +154,8 @@ final class TakeOverSteps {
         quietMicros() / 1000,
         raft.commitIndex(),
         held,
-        whole.commitNumber());
+        whole.commitNumber(),
+        hasCaughtUp);
   }
 
   private Role roleIn(Ledger whole) {

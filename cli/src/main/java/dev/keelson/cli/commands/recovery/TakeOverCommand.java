@@ -38,11 +38,19 @@ public final class TakeOverCommand extends Subcommand {
       description = "Go ahead, and lose the commits that only the main site has.")
   boolean acceptsLoss;
 
+  @Option(
+      names = "--gone",
+      split = ",",
+      paramLabel = "NODE",
+      description = "Mirrors that cannot be started, although they may have more than the others.")
+  List<Integer> gone = List.of();
+
   @Override
   public Integer call() {
     ClientOptions cluster = connection.clientOptions();
     try (AdminClient admin = AdminClient.connect(cluster)) {
       TakeOverRun run = admin.takeOver();
+      run.declareGone(gone);
       switch (run.plan()) {
         case TakeOverPlan.Objection(String why) ->
             throw new CommandException(why + " Nothing was done.");
@@ -94,7 +102,7 @@ public final class TakeOverCommand extends Subcommand {
       if (plan.nodes().stream().noneMatch(one -> one.node() == member.node())) {
         out()
             .printf(
-                "Node %d takes no part. It joins later, or halts and needs an empty data folder.%n",
+                "Node %d takes no part. Keep its data folder. It joins later, or halts if it has later commits.%n",
                 member.node());
       }
     }

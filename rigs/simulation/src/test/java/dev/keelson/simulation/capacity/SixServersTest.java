@@ -11,9 +11,11 @@ class SixServersTest {
   /** The most that the six were seen to carry with no backlog. */
   private static final int CAPACITY = 42_000;
 
+  private final long seed = Long.getLong("keelson.seed", 1);
+
   @Test
   void thePeakIsCarriedAndOfTwiceTheCapacityTheExcessIsRefused() {
-    var servers = new SixServers(1);
+    var servers = new SixServers(seed);
     servers.offer(USUAL / 2, 4); // The workstations move to their homes.
     Stretch usual = servers.offer(USUAL, 1);
     Stretch peak = servers.offer(PEAK, 1.5);
@@ -35,7 +37,7 @@ class SixServersTest {
 
   @Test
   void longAndUnevenDelaysAreNoOverload() {
-    var servers = new SixServers(1);
+    var servers = new SixServers(seed);
     servers.addLag(4000);
     servers.stealTime(4);
     servers.offer(USUAL / 2, 3);
