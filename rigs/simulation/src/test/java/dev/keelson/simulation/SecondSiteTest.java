@@ -910,8 +910,8 @@ class SecondSiteTest {
       withExceptions = AssertionError.class)
   void newMirrorsFetchASmallHistoryWithinAMinute() {
     long[] parts = ann.create(30);
-    for (int second = 0; second < 300; second++) {
-      LongStream.of(parts).limit(6).forEach(ann::increment);
+    for (int second = 0; second < 480; second++) {
+      LongStream.of(parts).limit(3).forEach(ann::increment);
       world.run(SECONDS);
     }
     long beganMicros = world.nowMicros();
