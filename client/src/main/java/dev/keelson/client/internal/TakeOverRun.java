@@ -1,11 +1,5 @@
 package dev.keelson.client.internal;
 
-import java.util.Collection;
-
-import java.util.TreeSet;
-
-import java.util.Set;
-
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.TakeOverPlan.Objection;
 import dev.keelson.client.internal.platform.Platform;
@@ -14,10 +8,13 @@ import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -128,15 +125,16 @@ public final class TakeOverRun {
   }
 
   /**
-   * A confirmed commit is on most mirrors of its shard. Those may be an absent one, and one that has
-   * since restarted on an old disk.
+   * A confirmed commit is on most mirrors of its shard. Those may be an absent one, and one that
+   * has since restarted on an old disk.
    */
   private TakeOverPlan unlessAbsentKnowMore(TakeOverPlan.Ready plan) {
     Map<Integer, Boolean> hasCaughtUp = new TreeMap<>();
     plan.nodes().forEach(one -> hasCaughtUp.put(one.node(), one.hasCaughtUp()));
     Set<Integer> absent = new TreeSet<>();
     for (MirrorState.Copies shard : plan.candidate().shards()) {
-      long sure = shard.nodes().stream().filter(node -> hasCaughtUp.getOrDefault(node, false)).count();
+      long sure =
+          shard.nodes().stream().filter(node -> hasCaughtUp.getOrDefault(node, false)).count();
       if (2 * sure <= shard.nodes().size()) {
         shard.nodes().stream().filter(node -> !hasCaughtUp.containsKey(node)).forEach(absent::add);
       }

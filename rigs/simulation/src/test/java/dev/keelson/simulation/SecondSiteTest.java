@@ -1,7 +1,5 @@
 package dev.keelson.simulation;
 
-import dev.keelson.simulation.world.Disk;
-
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +40,7 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.SiteMachine;

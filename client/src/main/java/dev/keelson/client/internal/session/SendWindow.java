@@ -61,7 +61,9 @@ final class SendWindow {
   private final ArrayDeque<OnLink> onLink = new ArrayDeque<>();
   private Throughput callsPassed = new Throughput(DELAY_NANOS);
 
-  /** Small requests pass a link that is full of commits in a burst, and say nothing of its speed. */
+  /**
+   * Small requests pass a link that is full of commits in a burst, and say nothing of its speed.
+   */
   private Throughput commitBytesPassed = new Throughput(DELAY_NANOS);
 
   private long commitBytes;
@@ -191,8 +193,7 @@ final class SendWindow {
     return switch (exchange.request) {
       // Others are waiting for what it has reserved.
       case Request.Commit commit when commit.reservation() != 0 -> null;
-      case Request.Commit commit ->
-          Limits.isBulk(commitBytesOf(exchange)) ? null : calls;
+      case Request.Commit commit -> Limits.isBulk(commitBytesOf(exchange)) ? null : calls;
       case Request.Fetch fetch -> calls;
       case Request.Scan scan -> calls;
       case Request.OfLog ofLog -> calls;

@@ -1,22 +1,15 @@
 package dev.keelson.client.internal.session;
 
-import dev.keelson.protocol.ObjectSet;
-
-import dev.keelson.protocol.TxId;
-
-import dev.keelson.protocol.Write;
-
-import dev.keelson.protocol.Reply;
-
-import dev.keelson.protocol.Request;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Write;
 import java.util.ArrayList;
-
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
   private static final long MILLIS = 1_000_000;
