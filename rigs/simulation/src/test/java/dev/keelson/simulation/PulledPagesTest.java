@@ -180,19 +180,20 @@ final class PulledPagesTest {
   void aLongReadHearsFromItsGatewayAgain() {
     read();
     workElsewhere(8);
-    List<Reply> refreshes = scene.repliesTo(Request.Refresh.class, reader.workstation::equals);
-    reader.call(
-        db ->
-            db.read(
-                view -> {
-                  Set<Byte> rounds = roundsIn(view);
-                  reader.workstation.sleep(200 * World.MILLIS);
-                  return rounds;
-                }));
-    assertThat(refreshes).hasSize(1);
+    Set<Long> trips = momentsOfRequests();
+    long endedMicros =
+        reader.call(
+            db ->
+                db.read(
+                    view -> {
+                      roundsIn(view);
+                      reader.workstation.sleep(200 * World.MILLIS);
+                      return scene.world.nowMicros();
+                    }));
+    assertThat(trips).filteredOn(micros -> micros >= endedMicros).hasSize(1);
   }
 
-  /** Promise 4. It has asked for a read index at a pulled page, or before its body. */
+  /** Promise 4. It has heard from its gateway at a pulled page, or before its body. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aReadThatIsCutOffInItsBodyDoesNotCommit(boolean pulls) {

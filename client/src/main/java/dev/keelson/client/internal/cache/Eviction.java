@@ -2,8 +2,8 @@ package dev.keelson.client.internal.cache;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A page that comes back soon after it went skips probation.
  *
  * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
- * hybrid adaptive caching (Castro and others, SOSP 1997).
+ * hybrid adaptive caching (Castro and others, SOSP 1997). When a whole page is due to go from
+ * there, it is compared with a few others, and the one that {@link ReadRates} expects least of goes.
  *
  * <p>Decoded values can be made again without a round trip, so they go first, down to a small
  * share. Those that are missed then take the room of cold pages: see {@link DecodedShare}.
@@ -34,9 +35,21 @@ final class Eviction {
   /** With this many objects in use, a page is well clustered, and stays or goes as one. */
   private static final int DENSE_SLOTS = 16;
 
+  /** How many others a page that is due to go is compared with. */
+  private static final int RIVALS = 31;
+
+  /** For each this much that is cached, a page that has gone is remembered. */
+  private static final int BYTES_A_MEMORY = 8 << 10;
+
+  private final PageTable table;
+  private final ReadRates rates;
   private final ArrayDeque<Page> probation = new ArrayDeque<>();
+
+  /** It also has pages that went out of turn, until their turn comes. */
   private final ArrayDeque<Page> main = new ArrayDeque<>();
-  private final LinkedHashSet<Long> recentlyGone = new LinkedHashSet<>();
+
+  /** With each one's {@link Page#arrivedAt}. */
+  private final LinkedHashMap<Long, Integer> recentlyGone = new LinkedHashMap<>();
 
   /** The pages with decoded values, and when each was last used as of its joining the queue. */
   private final LinkedHashMap<Page, Long> decoded = new LinkedHashMap<>();
@@ -51,6 +64,11 @@ final class Eviction {
 
   private long probationBytes;
   private long bytes;
+
+  Eviction(PageTable table, LongSupplier clock) {
+    this.table = table;
+    this.rates = new ReadRates(clock);
+  }
 
   long bytes() {
     return bytes;
@@ -113,7 +131,9 @@ final class Eviction {
       unsearchedMain -= onProbation ? 0 : 1;
       ArrayDeque<Page> queue = onProbation ? probation : main;
       Page page = queue.removeFirst();
-      if (isCold.test(page)) {
+      if (!onProbation && page.place != Place.MAIN) {
+        continue;
+      } else if (isCold.test(page)) {
         probationBytes -= onProbation ? page.chargedBytes : 0;
         return discharge(page);
       }
@@ -138,7 +158,9 @@ final class Eviction {
     if (page.place == Place.PROBATION) {
       probationBytes += growth;
     } else if (page.place == Place.NOWHERE) {
-      enqueue(page, recentlyGone.remove(page.id) ? Place.MAIN : Place.PROBATION);
+      Integer arrivedBefore = recentlyGone.remove(page.id);
+      page.arrivedAt = arrivedBefore == null ? (int) page.lastUsed : arrivedBefore;
+      enqueue(page, arrivedBefore == null ? Place.PROBATION : Place.MAIN);
     }
   }
 
@@ -160,9 +182,14 @@ final class Eviction {
         enqueue(page, Place.MAIN);
       } else {
         Page page = main.removeFirst();
+        if (page.place != Place.MAIN) {
+          continue;
+        }
+        boolean asOne = goesAsOne(page);
         long hot = page.age();
-        boolean asOne = Long.bitCount(hot == 0 ? page.known() : hot) >= DENSE_SLOTS;
-        if (asOne ? page.uses == 0 : hot == 0) {
+        if (asOne && page.uses == 0) {
+          return evictLeastLikely(page);
+        } else if (!asOne && hot == 0) {
           return discharge(page);
         }
         page.uses = Math.max(0, page.uses - 1);
@@ -173,6 +200,38 @@ final class Eviction {
       }
     }
     return null;
+  }
+
+  private static boolean goesAsOne(Page page) {
+    long hot = page.slotsInUse();
+    return Long.bitCount(hot == 0 ? page.known() : hot) >= DENSE_SLOTS;
+  }
+
+  /**
+   * Another page goes in place of the one that is due only on evidence, and never if it is still to
+   * be read.
+   */
+  private Victim evictLeastLikely(Page due) {
+    Page victim = due;
+    rates.look(due, table.size());
+    double lowest = rates.likely(due);
+    for (int i = 0; i < Math.min(RIVALS, table.size()); i++) {
+      Page rival = table.next();
+      if (rival.place == Place.MAIN && goesAsOne(rival)) {
+        rates.look(rival, table.size());
+        if (rates.atMost(rival) < lowest && rival.usedFor() > 0) {
+          victim = rival;
+          lowest = rates.atMost(rival);
+        }
+      }
+    }
+    if (!victim.equals(due)) {
+      main.add(due);
+    }
+    if (victim.usedFor() > 0) {
+      remember(victim);
+    }
+    return discharge(victim);
   }
 
   private void enqueue(Page page, Place place) {
@@ -186,9 +245,9 @@ final class Eviction {
   }
 
   private void remember(Page page) {
-    recentlyGone.add(page.id);
-    while (recentlyGone.size() > main.size() + probation.size()) {
-      recentlyGone.removeFirst();
+    recentlyGone.put(page.id, page.arrivedAt);
+    while (recentlyGone.size() > Math.max(table.size() - 1, bytes / BYTES_A_MEMORY)) {
+      recentlyGone.pollFirstEntry();
     }
   }
 

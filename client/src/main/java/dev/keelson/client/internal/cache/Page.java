@@ -92,6 +92,16 @@ public final class Page {
   Eviction.Place place = Eviction.Place.NOWHERE;
   public boolean saved;
 
+  /**
+   * The low half of the cache's clock just before it came, or first came if it has not been gone
+   * for long.
+   */
+  int arrivedAt;
+
+  // When {@link ReadRates} last looked at it, and what it was then.
+  int lookedAt;
+  short group = ReadRates.NO_GROUP;
+
   /** The view that last waited for it. */
   @Nullable HeldPages holder;
 
@@ -259,6 +269,11 @@ public final class Page {
     wantedSlots |= slots;
   }
 
+  /** For how many transactions it was in use, which is 0 if it has never been read. */
+  int usedFor() {
+    return Math.max(0, (int) lastUsed - arrivedAt);
+  }
+
   long readSlots() {
     return readSlots;
   }
@@ -290,10 +305,15 @@ public final class Page {
     saved = false;
   }
 
-  /** Ends a period, and returns the known slots that are worth keeping for the next. */
+  /** The known slots that are worth keeping for the next period. */
+  long slotsInUse() {
+    return (readSlots | sparedSlots) & known();
+  }
+
+  /** Ends a period, and returns its {@link #slotsInUse}. */
   long age() {
     wantedSlots = wantedSlots();
-    long hot = (readSlots | sparedSlots) & known();
+    long hot = slotsInUse();
     sparedSlots = readSlots & ~arrivedSlots & known();
     readSlots = 0;
     arrivedSlots = 0;

@@ -32,7 +32,7 @@ public final class PageCache {
   /** Pages that changed under an open view, and are best packed when there is none. */
   private final ArrayDeque<Long> toTidy = new ArrayDeque<>();
 
-  private Eviction eviction = new Eviction();
+  private Eviction eviction;
 
   private OldCopies oldCopies;
 
@@ -58,6 +58,7 @@ public final class PageCache {
     this.granularity = granularity;
     this.decodedShare = decodedShare;
     budgetBytes = budget.cacheBytes();
+    eviction = new Eviction(pages, views::clock);
     oldCopies = newOldCopies();
   }
 
@@ -155,7 +156,7 @@ public final class PageCache {
     oldCopies = newOldCopies();
     pool.clear();
     pages.recount();
-    eviction = new Eviction();
+    eviction = new Eviction(pages, views::clock);
     for (Page page : pages.byRecency().reversed()) {
       page.mend();
       account(page);
@@ -165,7 +166,7 @@ public final class PageCache {
 
   void clear() {
     pages.clear();
-    eviction = new Eviction();
+    eviction = new Eviction(pages, views::clock);
     oldCopies = newOldCopies();
     pool.clear();
   }

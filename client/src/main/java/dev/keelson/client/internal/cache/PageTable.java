@@ -21,6 +21,7 @@ final class PageTable {
 
   private volatile @Nullable Page[] cells = new Page[MIN_CELLS];
   private int size;
+  private int turn;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
@@ -120,6 +121,17 @@ final class PageTable {
 
   int size() {
     return size;
+  }
+
+  /** Returns the pages in turn, in an order that has nothing to do with their use. Needs one. */
+  Page next() {
+    @Nullable Page[] table = cells;
+    while (true) {
+      turn = (turn + 1) & (table.length - 1);
+      if (table[turn] instanceof Page page) {
+        return page;
+      }
+    }
   }
 
   List<Page> all() {

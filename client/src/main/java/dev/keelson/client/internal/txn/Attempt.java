@@ -579,24 +579,14 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * A {@code read} that meets a pulled page runs on the old copy if it can, and otherwise asks for
-   * its read index now. For any other attempt, and once it has that, a copy whose range ends before
-   * the snapshot is an ordinary miss.
+   * A {@code read} that meets a pulled page may run on the old copy. Otherwise a copy whose range
+   * ends before the snapshot is an ordinary miss.
    */
   private void pull(long id) {
     session.counters.onPull();
-    if (afterCall == Request.Sync.NOW || !mayAdvance() || session.hasSite()) {
-      hasFetched = true;
-      return;
-    }
-    boolean fits = isFreeToMove && session.callInOrder(() -> fitsOldCopy(Ids.page(id)));
-    hasFetched |= !fits;
-    if (!(fits && risksHotCopies)) {
-      long start = session.platform.nanoTime();
-      onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
-      advance(true);
-      waitedNanos += session.platform.nanoTime() - start;
-    }
+    boolean mayGoBack =
+        afterCall != Request.Sync.NOW && mayAdvance() && isFreeToMove && !session.hasSite();
+    hasFetched |= !(mayGoBack && session.callInOrder(() -> fitsOldCopy(Ids.page(id))));
   }
 
   /**

@@ -135,33 +135,11 @@ public final class Fetcher {
   }
 
   /**
-   * Brings an object's pulled page up to date, and asks for a read index in the same round trip.
+   * Brings the pulled pages among these up to date once a body has run on their old copies, and
+   * asks for a read index in the same round trip.
    *
    * @return as {@link #readIndex(Cache, long, long, Deadline)}
    */
-  public long pullWithReadIndex(OnlineView view, long id, long afterCall) {
-    Cache cache = view.cache;
-    Caller caller = new Caller(session, view.deadline());
-    Exchange index = session.submitUnflushed(cache, new Request.Sync(List.of(), afterCall), null);
-    readAhead.onMiss(cache, id, view.trail, view.readSet());
-    long through = cache.through();
-    List<Ask> missQueries =
-        session.callInOrder(
-            () ->
-                cache.page(Ids.page(id)) instanceof Page page && page.isPulled()
-                    ? List.of(MissQueries.check(page, through))
-                    : List.of());
-    if (missQueries.isEmpty()) {
-      session.flush();
-    } else {
-      // If it is refused, the page stays as it was, and the read is an ordinary miss.
-      caller.finish(submit(cache, request(through, missQueries, true), missQueries, () -> {}));
-    }
-    Caller.expect(caller.finish(index), Reply.Synced.class);
-    return cache.through();
-  }
-
-  /** The same for all pulled pages among these, once a body has run on their old copies. */
   public long pullWithReadIndex(
       Cache cache, PageMasks reads, long wanted, long afterCall, Deadline deadline) {
     long through = cache.through();

@@ -9,7 +9,13 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -155,6 +161,36 @@ class TrafficTest extends ScriptedTest {
     db.read(view -> view.getMany(working));
     assertThat(db.stats().bytesReceived()).isEqualTo(before);
     assertThat(db.stats().cachedBytes()).isLessThanOrEqualTo(1 << 20);
+  }
+
+  /** Between two reads of a lasting page, more than a cacheful of others are read twice each. */
+  @Test
+  void pagesWhoseTimeIsOverGoBeforeThoseThatAreReadSeldomButForEver() {
+    int lasting = 80;
+    int passingAtOnce = 4;
+    int transactions = 5 * lasting;
+    long[] ids = fill(lasting + passingAtOnce * (transactions + 1));
+    List<long[]> pages =
+        IntStream.range(0, ids.length / Ids.SLOTS)
+            .mapToObj(page -> Arrays.copyOfRange(ids, page * Ids.SLOTS, (page + 1) * Ids.SLOTS))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(pages, new Random(1));
+    Database db = cluster.connect(ScriptedCluster.options().withCacheBytes(4 << 20));
+    Consumer<List<long[]>> read = some -> db.read(view -> some.stream().map(view::getMany).toList());
+    for (int i = 0; i < 5 * lasting; i++) {
+      read.accept(List.of(pages.get(i % lasting)));
+    }
+
+    long lateMisses = 0;
+    for (int i = 0; i < transactions; i++) {
+      int first = lasting + i * passingAtOnce;
+      read.accept(pages.subList(first, first + 2 * passingAtOnce));
+      long before = db.stats().fetchWaits();
+      read.accept(List.of(pages.get(i % lasting)));
+      lateMisses += i < transactions - lasting ? 0 : db.stats().fetchWaits() - before;
+    }
+
+    assertThat(lateMisses).isLessThan(lasting / 4);
   }
 
   @Test
