@@ -111,7 +111,7 @@ final class Displays {
     this.outcomes = outcomes;
   }
 
-  <T extends @Nullable Object> T read(Function<View, T> body) {
+  <T extends @Nullable Object> T read(long maxAgeNanos, Function<View, T> body) {
     state.keeper.checkOpen();
     state.keeper.verify(true);
     while (true) {
@@ -120,7 +120,11 @@ final class Displays {
       boolean wasVoid = cache.isVoid();
       AtomicReference<@Nullable Run<Boolean>> failed = new AtomicReference<>();
       try {
-        Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body, failed));
+        Function<View, Run<T>> display = view -> display((Attempt) view, body, failed);
+        Run<T> run =
+            maxAgeNanos == Editor.PRESENT
+                ? shared.runner.read(cache, display)
+                : shared.runner.readRecent(cache, maxAgeNanos, display);
         // A rebase begins under this monitor, so no number of the old history is noted after it.
         synchronized (state.shownVersions) {
           if (cache.isVoid()) {
@@ -136,6 +140,9 @@ final class Displays {
           throw e;
         }
       } finally {
+        if (maxAgeNanos == Editor.PRESENT) {
+          shared.recent.stayFromNow(cache);
+        }
         // A body that throws may have drawn what it read until then.
         synchronized (state.shownVersions) {
           if (failed.get() instanceof Run<Boolean> run && !cache.isVoid()) {
@@ -275,6 +282,7 @@ final class Displays {
         if (savedElsewhere != null) {
           throw savedElsewhere;
         }
+        shared.recent.stayFrom(cached.cache, cached.latest());
         return new Display(cached, edits, state, new DirectNotes(state, save));
       }
     }
