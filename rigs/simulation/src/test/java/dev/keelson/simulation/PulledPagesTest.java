@@ -7,7 +7,6 @@ import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In the main queue, a page of which little is read keeps just those objects, as in Thor's
  * hybrid adaptive caching (Castro and others, SOSP 1997). When a whole page is due to go from
- * there, it is compared with a few others, and the one that {@link ReadRates} expects least of goes.
+ * there, it is compared with a few others, and the one that {@link ReadRates} expects least of
+ * goes.
  *
  * <p>Decoded values can be made again without a round trip, so they go first, down to a small
  * share. Those that are missed then take the room of cold pages: see {@link DecodedShare}.

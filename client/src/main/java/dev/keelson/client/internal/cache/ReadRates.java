@@ -4,7 +4,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Learns how often pages are read again, so that eviction can tell a page whose time is over from
- * one that is read seldom but for ever. Both have been silent for long, and the first was read more.
+ * one that is read seldom but for ever. Both have been silent for long, and the first was read
+ * more.
  *
  * <p>Pages are grouped by how long they have been silent, and by how that compares with the time
  * for which they were in use before. Each look at a page shows whether it was read since the last,

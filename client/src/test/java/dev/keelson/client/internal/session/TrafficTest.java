@@ -12,11 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -176,7 +176,8 @@ class TrafficTest extends ScriptedTest {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(pages, new Random(1));
     Database db = cluster.connect(ScriptedCluster.options().withCacheBytes(4 << 20));
-    Consumer<List<long[]>> read = some -> db.read(view -> some.stream().map(view::getMany).toList());
+    Consumer<List<long[]>> read =
+        some -> db.read(view -> some.stream().map(view::getMany).toList());
     for (int i = 0; i < 5 * lasting; i++) {
       read.accept(List.of(pages.get(i % lasting)));
     }
