@@ -1,4 +1,5 @@
 package dev.keelson.cli;
+import dev.keelson.cli.commands.cluster.AreaCommand;
 
 import static dev.keelson.cli.console.Printable.printable;
 
@@ -79,7 +80,7 @@ import picocli.CommandLine.ScopeType;
       OpenCommand.class,
       StatusCommand.class,
       SessionsCommand.class,
-      CredentialsCommand.class,
+      CredentialsCommand.class, AreaCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,
       SiteCommand.class,

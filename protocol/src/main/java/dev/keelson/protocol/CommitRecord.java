@@ -12,5 +12,11 @@ public record CommitRecord(
   /** In place of a time, when too few of the nodes' clocks agreed on one. */
   public static final long UNDATED = 0;
 
+  /**
+   * What a restricted client gets in place of the message, if the commit also changed objects that
+   * it may not read. If it changed only such objects, the author is empty too.
+   */
+  public static final String PARTLY_HIDDEN = "(It also changed objects outside your areas.)";
+
   public static final Codec<CommitRecord> CODEC = Codec.of(CommitRecord.class);
 }

@@ -1,4 +1,5 @@
 package dev.keelson.protocol;
+import java.security.MessageDigest;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -70,8 +71,31 @@ public final class Credentials {
   private static final Pattern KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
 
-  /** Who holds a certificate. The role is reader, writer, admin, node or site. */
+  /** Begins the name under which one key is revoked. */
+  public static final String KEY_PREFIX = "key:";
+
+  /**
+   * Who holds a certificate.
+   *
+   * @param role reader, writer, admin, node or site; or for those who are restricted to a group's
+   *     areas, {@code group:NAME} or {@code site:NAME}, which earlier releases refuse
+   */
   public record Subject(String name, String role) {
+    /** The group that it is restricted to, or empty. */
+    public String group() {
+      String group = role.substring(role.indexOf(':') + 1);
+      return role.matches("(group|site):.*") && Areas.isValidName(group) ? group : "";
+    }
+
+    /** Its role without the group. */
+    public String kind() {
+      return group().isEmpty() ? role : role.substring(0, role.indexOf(':'));
+    }
+
+    public boolean isSite(String site) {
+      return name.equals(site) && kind().equals("site");
+    }
+
     public boolean isNode() {
       return role.equals("node");
     }
@@ -82,8 +106,12 @@ public final class Credentials {
     }
 
     /** The subject of a site node's certificate. */
-    public static Subject ofSite(String name) {
-      return new Subject(name, "site");
+    public static Subject ofSite(String name, String group) {
+      return new Subject(name, group.isEmpty() ? "site" : "site:" + group);
+    }
+
+    public static Subject ofMember(String name, String group) {
+      return new Subject(name, "group:" + group);
     }
   }
 
@@ -204,7 +232,7 @@ public final class Credentials {
   /** Like {@link #secure}, and checks that this site node is at the far end. */
   public SSLSocket secureToSite(Socket socket, String name) throws IOException {
     SSLSocket secure = shakeHands(socket);
-    if (!peerOf(secure.getSession()).equals(Subject.ofSite(name))) {
+    if (!peerOf(secure.getSession()).isSite(name)) {
       throw new SSLPeerUnverifiedException("its certificate is not that of " + name);
     }
     return secure;
@@ -281,6 +309,17 @@ public final class Credentials {
       return isExclusive ? UNNAMED_DATABASE : 0;
     }
     return theirs == database ? 0 : theirs;
+  }
+
+  /** Names a certificate's key, through all its renewals: the start of that key's SHA-256. */
+  public static String keyNameOf(X509Certificate certificate) {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-256").digest(certificate.getPublicKey().getEncoded());
+      return KEY_PREFIX + HexFormat.of().formatHex(hash, 0, Long.BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("Every Java runtime has SHA-256", e);
+    }
   }
 
   /** The database that a certificate was issued for, or 0 if it names none. */

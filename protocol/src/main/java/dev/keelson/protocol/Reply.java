@@ -29,10 +29,27 @@ public sealed interface Reply {
       List<String> gateways,
       @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
       @Since(value = FormatVersion.V0_7, droppable = true) List<TakeOver> takeOvers,
-      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough)
-      implements Reply {
+      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough, @Since(value = FormatVersion.V0_7, droppable = true) Scope scope) implements Reply {
     public Welcome(long identity, boolean trusted, List<String> gateways) {
-      this(identity, trusted, gateways, List.of(), List.of(), 0);
+      this(identity, trusted, gateways, List.of(), List.of(), 0, Scope.FULL);
+    }
+  }
+
+  /**
+   * The client's group, which is empty if it is not restricted, and the areas that it may know of.
+   * Sent unasked when those change, unless a right is taken away, which ends the session.
+   */
+  @Tag(230)
+  @Since(FormatVersion.V0_7)
+  record Scope(String group, Areas areas) implements Reply {
+    public static final Scope FULL = new Scope("", Areas.NONE);
+
+    public static Scope of(Rights rights) {
+      return new Scope(rights.group(), rights.areas());
+    }
+
+    public Rights rights() {
+      return new Rights(group, areas);
     }
   }
 
@@ -206,8 +223,7 @@ public sealed interface Reply {
       List<Epoch> epochs,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged,
       @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
-      implements Reply {
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors, @Since(value = FormatVersion.V0_7, droppable = true) Scope scope) implements Reply {
     /** Where the database may be served, now or after a take-over. */
     public List<String> bothSites() {
       return Stream.concat(gateways.stream(), mirrors.stream()).toList();

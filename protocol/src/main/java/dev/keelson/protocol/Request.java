@@ -439,9 +439,14 @@ public sealed interface Request {
    * @param near an object on whose shard they should be if it has room, or 0
    * @param bytes what they will hold, if many are taken long before they are filled. The shard then
    *     counts as that much fuller at once.
+   * @param area the one that they are in, wherever {@code near} is
    */
   @Tag(11)
-  record Allocate(long near, int pages, long bytes) implements Sequenced {
+  record Allocate(long near, int pages, long bytes, @Since(FormatVersion.V0_7) String area) implements Sequenced {
+    public Allocate(long near, int pages, long bytes) {
+      this(near, pages, bytes, Rights.NO_AREA);
+    }
+
     public Allocate(long near, int pages) {
       this(near, pages, 0);
     }
@@ -678,7 +683,7 @@ public sealed interface Request {
     @Tag(117)
     record SetMaintenance(int node, long millis) implements Change {}
 
-    /** Shuts out every certificate with this name. */
+    /** Shuts out every certificate with this name, or with this {@link Credentials#keyNameOf key}. */
     @Tag(34)
     record Revoke(String name) implements Change {}
 
@@ -704,7 +709,26 @@ public sealed interface Request {
 
     /** Takes pages for objects that bring their own ids. Answered {@link Reply.Allocated}. */
     @Tag(51)
-    record Allocate(int pages) implements Change {}
+    record Allocate(int pages, @Since(FormatVersion.V0_7) String area) implements Change {
+      public Allocate(int pages) {
+        this(pages, Rights.NO_AREA);
+      }
+    }
+
+    /** Opens a first shard for an area, unless there is one with this name. */
+    @Tag(230)
+    @Since(FormatVersion.V0_7)
+    record CreateArea(String name) implements Change {}
+
+    /** Replaces a group's right to an area. */
+    @Tag(231)
+    @Since(FormatVersion.V0_7)
+    record Grant(String area, Areas.Grant grant) implements Change {}
+
+    /** During a restore, and after its shards are provisioned, takes the backup's areas. */
+    @Tag(232)
+    @Since(FormatVersion.V0_7)
+    record RestoreAreas(Areas areas) implements Change {}
 
     /** Opens shards up to this one and marks its pages below this number as used, for a restore. */
     @Tag(35)

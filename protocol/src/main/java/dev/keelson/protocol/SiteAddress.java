@@ -6,7 +6,12 @@ package dev.keelson.protocol;
  * @param name the name in its certificate
  * @param address where its workstations reach it
  */
-public record SiteAddress(String name, String address) {
+public record SiteAddress(String name, String address, @Since(FormatVersion.V0_7) String group) {
+  /** One that serves the workstations that have no group. */
+  public SiteAddress(String name, String address) {
+    this(name, address, "");
+  }
+
   /** How many a cluster may have. A distant workstation calls each to find the nearest. */
   public static final int MAX_SITES = 64;
 

@@ -1,4 +1,6 @@
 package dev.keelson.site;
+import dev.keelson.protocol.Ids;
+import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Version;
 import java.util.List;
@@ -34,10 +36,18 @@ public interface PageStore {
     return -id;
   }
 
+  /** The page that a page's id or a {@link #keyOfLarge} belongs to. */
+  static long pageOf(long key) {
+    return key < 0 ? Ids.page(-key) : key;
+  }
+
   /** The latest place of the pages that it held when it was opened. */
   Place place();
 
   boolean contains(long page);
+
+/** Whether it holds any part of such a page. */
+boolean containsAny(LongPredicate pages);
 
   /** Whether writes are queueing, so that any more may be dropped. */
   boolean isBusy();

@@ -1,4 +1,5 @@
 package dev.keelson.site;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -136,7 +137,12 @@ public final class SiteNode implements Session.Participant {
     Cache opened = session.cache();
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
     store.setTakeOvers(session.takeOvers());
-    if (!opened.equals(history) && opened.followsTakeOver()) {
+    Rights rights = opened.rights();
+    if (rights.isRestricted() && ((history.rights().isRestricted() && !rights.readsAllOf(history.rights())) || store.containsAny(page -> !rights.mayRead(page))) ) {
+      LOG.warn("Its group has lost a right to read, so the cache is erased");
+      history = opened;
+      erase(place);
+    } else if (!opened.equals(history) && opened.followsTakeOver()) {
       LOG.warn("The second site has taken over. The cache keeps what is older than the loss");
       history = opened;
       startCache(place);
@@ -211,7 +217,11 @@ public final class SiteNode implements Session.Participant {
     return cache;
   }
 
-  SiteFetches fetches() {
+  Rights rights() {
+return history.rights();
+}
+
+SiteFetches fetches() {
     return fetches;
   }
 

@@ -1,4 +1,5 @@
 package dev.keelson.site;
+import dev.keelson.protocol.PageQuery;
 
 import dev.keelson.client.internal.session.Liveness;
 import dev.keelson.protocol.Answer;
@@ -52,7 +53,11 @@ final class SiteSessions {
 
   void onRevoked(List<String> names) {
     revoked = Set.copyOf(names);
-    closeAll(session -> revoked.contains(session.link.name()));
+    closeAll(this::isRevoked);
+  }
+
+  private boolean isRevoked(SiteSession session) {
+    return revoked.contains(session.link.name()) || (!session.link.key().isEmpty() && revoked.contains(session.link.key()));
   }
 
   void tick() {
@@ -62,8 +67,7 @@ final class SiteSessions {
 
   void onCall(SiteSession session, Call call) {
     session.silentTicks = 0;
-    if (session.isClosed()
-        || revoked.contains(session.link.name())
+    if (session.isClosed() || isRevoked(session)
         || session.callsInFlight + session.early.size() > 3 * Limits.CALLS_IN_FLIGHT) {
       close(session);
     } else if (call.request() instanceof Request.Heartbeat) {
@@ -109,7 +113,7 @@ final class SiteSessions {
       case Request.Sync sync when session.isOpen -> sync(session, call, sync);
       case Request.Refresh refresh when session.isOpen ->
           session.answer(call, new Reply.Refreshed(newerThan(refresh.wanted())));
-      case Request.Fetch fetch when session.isOpen -> node.fetches().add(session, call, fetch);
+      case Request.Fetch fetch when session.isOpen -> fetch(session, call, fetch);
       case Request.Watch watch when session.isOpen -> {
         session.watch(watch.objects());
         session.answer(call, Reply.DONE);
@@ -144,6 +148,17 @@ final class SiteSessions {
     } else {
       readIndex.await(_ -> decide.run());
     }
+  }
+
+  /** The cluster would deny it too, together with any other fetch that shared its call. */
+  private void fetch(SiteSession session, long call, Request.Fetch request) {
+    for (PageQuery query : request.queries()) {
+      if (!node.rights().mayRead(query.page())) {
+        session.answer(call, node.rights().denialOf(query));
+        return;
+      }
+    }
+    node.fetches().add(session, call, request);
   }
 
   private void sync(SiteSession session, long call, Request.Sync request) {

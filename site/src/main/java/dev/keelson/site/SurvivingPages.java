@@ -1,4 +1,5 @@
 package dev.keelson.site;
+import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
@@ -50,6 +51,11 @@ final class SurvivingPages implements PageStore {
   }
 
   @Override
+public boolean containsAny(LongPredicate pages) {
+return store.containsAny(pages);
+}
+
+@Override
   public boolean isBusy() {
     return store.isBusy();
   }

@@ -15,6 +15,11 @@ public interface WorkstationLink {
   /** The name in the workstation's certificate. */
   String name();
 
+  /** The name of that certificate's key, which can be revoked by itself; or empty. */
+  default String key() {
+    return "";
+  }
+
   /** Queues an answer, without waiting. */
   void send(Answer answer);
 

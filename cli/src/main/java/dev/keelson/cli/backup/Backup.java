@@ -211,7 +211,7 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())), ledger.scope().areas());
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

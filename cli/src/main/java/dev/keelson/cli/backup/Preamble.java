@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.Reply;
 import java.time.Instant;
@@ -12,7 +13,7 @@ public record Preamble(
     Section.Origin origin,
     Section.Members members,
     Section.Part part,
-    Section.Past past) {
+    Section.Past past, Areas areas) {
   boolean lists(long serial) {
     return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
   }

@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Baseline;
@@ -93,7 +94,12 @@ public final class Restore {
     return contents().preamble().revoked();
   }
 
-  private Contents contents() {
+  /** As they were at the last backup. */
+public Areas areas() {
+return contents().preamble().areas();
+}
+
+private Contents contents() {
     return chain.getLast().contents();
   }
 
@@ -286,6 +292,9 @@ public final class Restore {
       long next = nextPages.get(shard);
       // A shard that had not chosen its start may have chosen any since.
       admin.provision(shard, next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next);
+    }
+    if (!areas().isEmpty()) {
+      admin.restoreAreas(areas());
     }
   }
 }

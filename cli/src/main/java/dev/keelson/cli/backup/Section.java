@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
@@ -15,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
  * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
- * {@link Past}, any number of {@link Changes}, which {@link Stage} sections may divide, and one
+ * {@link Past}, one {@link Access}, any number of {@link Changes}, which {@link Stage} sections may divide, and one
  * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
  * outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 4;
+  int FORMAT = 5;
+
+/** The format of 0.5.0 and 0.6.0, which a database without areas still gets. */
+int FORMAT_4 = 4;
 
   /** The format of 0.4.0, which has no parts. */
   int FORMAT_3 = 3;
@@ -116,6 +120,10 @@ public sealed interface Section {
   record Past(List<Reply.Described.Epoch> epochs, List<Baseline> baselines) implements Section {
     static final Past UNKNOWN = new Past(List.of(), List.of());
   }
+
+  /** The database's areas, with the rights to them. */
+  @Tag(11)
+  record Access(Areas areas) implements Section {}
 
   /**
    * A baseline, as in {@link Reply.Baselines.Entry}.

@@ -22,6 +22,10 @@ public final class SecondSiteNews {
         cluster, out, () -> true, "A take-over could undo it, so revoke the name again after one.");
   }
 
+  public static void ofGrant(ClientOptions cluster, PrintWriter out) {
+    report(cluster, out, () -> true, "A take-over could undo it, so run this again after one.");
+  }
+
   /** A baseline of an earlier commit also needs the history, which a new mirror fetches last. */
   public static void ofBaseline(ClientOptions cluster, PrintWriter out) {
     report(

@@ -303,31 +303,31 @@ public final class CertificateAuthority {
   }
 
   /** Certifies a workstation or a person. */
-  Issued issue(String name, Role role, Duration life, long database) throws IOException {
+  Issued issue(Credentials.Subject holder, Duration life, long database) throws IOException {
+    String name = holder.name();
     if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "A name has 1 to %d printable characters, and no space at either end"
               .formatted(Limits.NAME_CHARS));
     } else if (name.matches("node-\\d+")) {
       throw new IllegalArgumentException("Names such as " + name + " are kept for nodes");
+    } else if (name.startsWith(Credentials.KEY_PREFIX)) {
+      throw new IllegalArgumentException("A name may not begin with " + Credentials.KEY_PREFIX);
     }
     KeyPair keys = newKeys();
-    String unit = role.name().toLowerCase(Locale.ROOT);
+    
     return finish(
         draftLeaf(
-            new Scope(database, false).addTo(subject(name, unit)),
-            keys,
-            life,
-            KeyPurposeId.id_kp_clientAuth),
+            new Scope(database, false).addTo(subject(name, holder.role())), keys, life, KeyPurposeId.id_kp_clientAuth),
         keys);
   }
 
   /** Certifies a site node, which may read the database and serve it to workstations. */
-  Issued issueSite(String name, long database) throws IOException {
+  Issued issueSite(String name, String group, long database) throws IOException {
     KeyPair keys = newKeys();
     return finish(
         draftLeaf(
-            new Scope(database, false).addTo(subject(name, "site")),
+            new Scope(database, false).addTo(subject(name, Credentials.Subject.ofSite(name, group).role())),
             keys,
             LIFE,
             KeyPurposeId.id_kp_serverAuth,

@@ -1,4 +1,7 @@
 package dev.keelson.cli.deploy;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.util.Locale;
 
 import dev.keelson.cli.deploy.CertificateAuthority.Scope;
 import dev.keelson.protocol.Credentials;
@@ -188,14 +191,32 @@ public record ClusterFolder(Path path) {
   /** Certifies a workstation or a person, and notes the name. */
   public CertificateAuthority.Issued issue(
       String name, CertificateAuthority.Role role, Duration life) throws IOException {
+    return issue(new Credentials.Subject(name, role.name().toLowerCase(Locale.ROOT)), life);
+  }
+
+  /** The same for any role or group. It also notes the key. */
+  public CertificateAuthority.Issued issue(Credentials.Subject holder, Duration life) throws IOException {
+    String name = holder.name();
     if (knowsSite(name)) {
       throw new IllegalArgumentException(name + " is a site node's name. Choose another");
     }
-    CertificateAuthority.Issued issued = authority().issue(name, role, life, database());
+    CertificateAuthority.Issued issued = authority().issue(holder, life, database());
     if (Files.isWritable(issuedFile())) {
       PrivateFiles.append(issuedFile(), List.of(name));
+      String key = Credentials.keyNameOf(issued.certificate());
+      String day = LocalDate.now(ZoneOffset.UTC).toString();
+      PrivateFiles.append(keysFile(), List.of(String.join("\t", key, name, holder.role(), day)));
     }
     return issued;
+  }
+
+  /** The keys that it has certified since 0.7.0: each one's name, holder, role and day. */
+  public List<List<String>> keys() throws IOException {
+    return lines(keysFile()).stream().map(line -> List.of(line.split("\t", -1))).filter(row -> row.size() == 4).toList();
+  }
+
+  private Path keysFile() {
+    return issuedFile().resolveSibling("keys");
   }
 
   /** Whether the folder lists the names that it has issued. One that 0.1.0 made does not. */
@@ -205,7 +226,7 @@ public record ClusterFolder(Path path) {
 
   /** Whether that is a name which this folder has issued, to a node or to anyone else. */
   public boolean knows(String name) throws IOException {
-    return lines(issuedFile()).contains(name)
+    return lines(issuedFile()).contains(name) || keys().stream().anyMatch(row -> row.getFirst().equals(name))
         || nodes().stream().map(CertificateAuthority::nodeName).anyMatch(name::equals);
   }
 
@@ -319,7 +340,7 @@ public record ClusterFolder(Path path) {
   }
 
   /** Writes a site node's folder, unless it is there, and returns it. Like {@link #addNode}. */
-  public Path addSite(String name, String listen, List<String> cluster) throws IOException {
+  public Path addSite(String name, String group, String listen, List<String> cluster) throws IOException {
     Path target = path.resolve(name);
     if (Files.exists(target.resolve(CONFIG))) {
       return target;
@@ -335,7 +356,7 @@ public record ClusterFolder(Path path) {
             SiteConfig.DEFAULT_DISK_LIMIT_BYTES);
     Path folder = PrivateFiles.newFolder(path.resolve(PARTIAL + UUID.randomUUID()));
     if (credentials != null) {
-      authority().issueSite(name, database()).writeTo(folder.resolve(credentials));
+      authority().issueSite(name, group, database()).writeTo(folder.resolve(credentials));
     }
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
     PrivateFiles.syncFolderOf(Files.move(folder, target));
@@ -349,6 +370,12 @@ public record ClusterFolder(Path path) {
   /** Whether this folder, or one that its authority came through, gave the name to a site node. */
   public boolean knowsSite(String name) throws IOException {
     return lines(sitesFile()).contains(name);
+  }
+
+  /** The group that a site node's certificate in this folder names, or empty. */
+  public String groupOfSite(String name) throws IOException {
+    Path credentials = path.resolve(name).resolve("credentials");
+    return Files.isDirectory(credentials) ? Credentials.subjectOf(Credentials.load(credentials).certificate()).group() : "";
   }
 
   /** Changes the addresses in a node's settings, and leaves its other lines as they are. */

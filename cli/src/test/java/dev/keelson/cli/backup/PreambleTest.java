@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.protocol.Areas;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
@@ -228,6 +229,19 @@ public final class AdminClient implements Admin {
       restoreBatch(history, batch);
     }
     return count;
+  }
+
+  /** Does nothing if there is an area of this name. */
+  public void createArea(String name) {
+    call(new Request.Admin.CreateArea(name), Reply.Done.class);
+  }
+
+  public void grant(String area, Areas.Grant grant) {
+    call(new Request.Admin.Grant(area, grant), Reply.Done.class);
+  }
+
+  public void restoreAreas(Areas areas) {
+    call(new Request.Admin.RestoreAreas(areas), Reply.Done.class);
   }
 
   /** The database through this connection, which a restore does not shut out. */

@@ -1,4 +1,5 @@
 package dev.keelson.server.core;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
@@ -177,7 +178,11 @@ public final class Salvage {
     return List.copyOf(history.revoked());
   }
 
-  /** The cluster's nodes, as far as the survivors knew. */
+  public Areas areas() {
+return history.areas();
+}
+
+/** The cluster's nodes, as far as the survivors knew. */
   public List<Topology.Node> nodes() {
     return history.topology().everyNode();
   }

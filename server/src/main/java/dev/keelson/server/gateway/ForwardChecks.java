@@ -1,4 +1,5 @@
 package dev.keelson.server.gateway;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
@@ -28,13 +29,15 @@ final class ForwardChecks {
       case Request.Ticketed(Reply.Ticket _, Request.Claims(ClaimCall.Query _)) ->
           invalid("A question takes no ticket");
       case Request.Ticketed ticketed -> check(ticketed.change());
-      case Request.Allocate(long _, int pages, long _)
+      case Request.Allocate(long _, int pages, long _, String _)
           when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
       case Admin.SetMaintenance(int _, long millis)
           when millis < 0 || millis > Limits.MAINTENANCE_DAYS * MILLIS_PER_DAY ->
           limit("Maintenance may last up to " + Limits.MAINTENANCE_DAYS + " days");
-      case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));
+      case Admin.Allocate allocate -> check(new Request.Allocate(0, allocate.pages()));
+      case Admin.CreateArea(String name) when !Areas.isValidName(name) -> invalid("An area's name has " + Areas.NAME_RULE);
+      case Admin.Grant grant when !Areas.isValidName(grant.grant().group()) -> invalid("A group's name has " + Areas.NAME_RULE);
       case Request.Resolve resolve when !ClientOutcomes.isWellFormed(resolve.id()) ->
           invalid("That is not a transaction id");
       case Request.Reserve reserve when reserve.reservation() < 1 ->

@@ -79,6 +79,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final RevocationDoubt doubt;
   private final Revocations revocations;
   private final Openings openings;
+private final AreaAccess areas;
   private final SiteFeeds siteFeeds;
   private final EarlyCalls earlyCalls;
   private final ClientReleases releases;
@@ -106,7 +107,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.sessions = new Sessions(context, feed, values);
     this.doubt = new RevocationDoubt(feed, context::now);
     this.revocations = new Revocations(feed, sessions, doubt);
-    this.forwarder = new Forwarder(context, core, this::sendWithBatches);
+    this.areas = new AreaAccess(feed, sessions);
+this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
     this.logReads = new LogReads(feed, sessions, reader);
@@ -181,7 +183,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   @Override
   public ClientLink.Listener onConnect(ClientLink link) {
-    Session session = sessions.connect(link);
+    Session session = sessions.connect(link.principal().isRestricted() ? new RestrictedLink(link, feed) : link);
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
@@ -206,7 +208,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   @Override
   public void onDecision(Decision decision) {
-    revocations.catchUp();
+    revocations.catchUp(); areas.catchUp();
     siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
     if (!writes.isEmpty() && (decision.isKept() || changesSharedPage(decision))) {
@@ -220,7 +222,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     if (ticker.isDue(context.now())) {
       tick();
     }
-    revocations.catchUp();
+    revocations.catchUp(); areas.catchUp();
     releases.endOutdatedSessions();
     siteFeeds.step();
     earlyCalls.step();
@@ -381,6 +383,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
           sessions.refuse(
               session, call, Reason.OVERLOADED, "This client has too many calls waiting");
+        } else if (areas.check(session, request) instanceof Reply.Refused denial) {
+          if (request instanceof Request.Commit commit) {
+            forwarder.release(session, commit.reservation());
+          }
+          sessions.answer(session, call, denial);
         } else if (!session.link.principal().may(roleFor(request))) {
           sessions.refuse(
               session,
@@ -478,7 +485,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Open open when !session.open -> openings.open(session, call, open);
       case Request.Follow _ when session.open -> siteFeeds.follow(session, call);
       case Request.Describe _ when session.open ->
-          sessions.answer(session, call, openings.describe());
+          sessions.answer(session, call, openings.describe(session));
       case Request.Sync sync when session.open -> admit(session, call, sync);
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
@@ -487,7 +494,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         forward(session, call, pin);
       }
       case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
-      case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
+      case Request.Scan scan when session.open -> fetches.scan(session, call, areas.within(session, scan));
       case Request.Commit commit when session.open -> commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
       case Request.Claims claims when session.open && ClaimListings.takes(claims) ->

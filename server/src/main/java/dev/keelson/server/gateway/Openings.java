@@ -1,4 +1,5 @@
 package dev.keelson.server.gateway;
+import dev.keelson.protocol.FormatVersion;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Limits;
@@ -71,7 +72,7 @@ final class Openings implements LedgerView.Listener {
     }
   }
 
-  Reply describe() {
+  Reply describe(Session session) {
     Ledger ledger = feed.ledger();
     return new Reply.Described(
         ledger.identity(),
@@ -85,8 +86,7 @@ final class Openings implements LedgerView.Listener {
         List.copyOf(ledger.revoked()),
         ledger.describeEpochs(),
         ledger.rehearsalChangedBaselines(),
-        ledger.droppedByRehearsal(),
-        mirrors());
+        ledger.droppedByRehearsal(), mirrors(), scopeOf(session));
   }
 
   @Override
@@ -148,7 +148,7 @@ final class Openings implements LedgerView.Listener {
     }
     revocations.inform(session);
     if (!ledger.sites().isEmpty()) {
-      session.link.send(new Answer(0, null, new Reply.Sites(ledger.sites())));
+      session.link.send(new Answer(0, null, new Reply.Sites(SiteFeeds.sitesFor(session, ledger))));
     }
     session.open = true;
     context.count(Counter.SESSIONS_OPENED);
@@ -164,7 +164,7 @@ final class Openings implements LedgerView.Listener {
             gateways(),
             mirrors(),
             ledger.takeOvers(),
-            trusted ? 0 : sharedThrough(request)));
+            trusted ? 0 : sharedThrough(request), scopeOf(session)));
   }
 
   /** Only a take-over gives a client a commit number that is so far ahead. */
@@ -184,6 +184,10 @@ final class Openings implements LedgerView.Listener {
         : 0;
   }
 
+  private Reply.Scope scopeOf(Session session) {
+    return Reply.Scope.of(feed.ledger().rightsOf(session.link.principal().group()));
+  }
+
   private boolean isMirror() {
     return feed.ledger().topology().isMirror(context.node());
   }
@@ -197,6 +201,11 @@ final class Openings implements LedgerView.Listener {
     Ledger ledger = feed.ledger();
     if (isMirror()) {
       return AT_SECOND_SITE;
+    } else if (session.link.principal().isRestricted() && ledger.isRehearsal()) {
+      // Its rights are those of the backup's time.
+      return "it holds a restored database, which serves no group until `keelson promote`";
+    } else if (session.link.principal().isRestricted() && !ledger.version().includes(FormatVersion.V0_7)) {
+      return "it serves no group until `keelson upgrade finish`";
     } else if (ledger.isRestoring()
         && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {
       String why =

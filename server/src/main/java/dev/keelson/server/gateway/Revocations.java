@@ -47,8 +47,8 @@ final class Revocations {
   }
 
   boolean shutsOut(Session session) {
-    return (feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name))
-        || (feed.ledger().isRehearsal() && byOriginal.contains(session.name));
+    return feed.ledger().isRevoked(session.link.principal())
+        || (feed.ledger().isRehearsal() && (byOriginal.contains(session.name) || byOriginal.contains(session.link.principal().key())));
   }
 
   /** Nodes' names are left out, since the rehearsal's own nodes may have the same. */

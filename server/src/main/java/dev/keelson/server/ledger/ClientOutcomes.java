@@ -1,4 +1,7 @@
 package dev.keelson.server.ledger;
+import dev.keelson.server.wire.Command;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Since;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -28,11 +31,13 @@ public final class ClientOutcomes {
    *
    * @param endedLock the highest number among its locks that were released or have expired
    */
-  public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock) {}
+  public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock, @Since(FormatVersion.V0_7) String group, @Since(FormatVersion.V0_7) String key) {}
 
   private static final class Client {
     final long id;
     final String name;
+final String group;
+final String key;
 
     /** For each lane, its last sequence number and that one's commit number. */
     long[] outcomes = {};
@@ -40,8 +45,7 @@ public final class ClientOutcomes {
     long endedLock;
     boolean holdsLocks;
 
-    Client(long id, String name) {
-      this.id = id;
+    Client(long id, String name, String group, String key) { this.id = id; this.group = group; this.key = key;
       this.name = name;
     }
 
@@ -102,7 +106,7 @@ public final class ClientOutcomes {
 
   ClientOutcomes(List<Image> images) {
     for (Image image : images) {
-      Client client = new Client(image.client, image.name);
+      Client client = new Client(image.client, image.name, image.group, image.key);
       client.outcomes = new long[2 * image.sequences.length];
       Arrays.setAll(client.outcomes, i -> (i % 2 == 0 ? image.sequences : image.numbers)[i / 2]);
       client.endedLock = image.endedLock;
@@ -116,7 +120,7 @@ public final class ClientOutcomes {
     checksum = other.checksum;
     other.byRecentUse.forEach(
         (id, known) -> {
-          Client client = new Client(known.id, known.name);
+          Client client = new Client(known.id, known.name, known.group, known.key);
           client.outcomes = known.outcomes.clone();
           client.endedLock = known.endedLock;
           client.holdsLocks = known.holdsLocks;
@@ -128,6 +132,16 @@ public final class ClientOutcomes {
   /** The name under which the incarnation was issued, or null if it is not remembered. */
   public @Nullable String nameOf(long client) {
     return byRecentUse.get(client) instanceof Client known ? known.name : null;
+  }
+
+  /** The group of the certificate with which it was issued, or empty. */
+  String groupOf(long client) {
+    return byRecentUse.get(client) instanceof Client known ? known.group : "";
+  }
+
+  /** The name of that certificate's key, or empty. */
+  String keyOf(long client) {
+    return byRecentUse.get(client) instanceof Client known ? known.key : "";
   }
 
   /** What became of the transaction, or null if it may still commit. */
@@ -177,8 +191,7 @@ public final class ClientOutcomes {
     return id.lane() >= 0 && id.lane() < Limits.LANES && id.sequence() > 0;
   }
 
-  void register(long client, String name) {
-    Client fresh = new Client(client, name);
+  void register(Command.Register command) { long client = command.client(); Client fresh = new Client(client, command.name(), command.group(), command.key());
     checksum += fresh.checksum();
     byRecentUse.put(client, fresh);
     counted++;
@@ -240,7 +253,7 @@ public final class ClientOutcomes {
     byRecentUse.forEach(
         (id, client) ->
             images.add(
-                new Image(id, client.name, client.column(0), client.column(1), client.endedLock)));
+                new Image(id, client.name, client.column(0), client.column(1), client.endedLock, client.group, client.key)));
     return images;
   }
 

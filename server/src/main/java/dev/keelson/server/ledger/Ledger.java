@@ -1,4 +1,8 @@
 package dev.keelson.server.ledger;
+import dev.keelson.server.wire.Principal;
+import java.util.HashMap;
+import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
@@ -100,7 +104,7 @@ public final class Ledger {
       @Since(FormatVersion.V0_5) List<SiteAddress> sites,
       @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
       @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
-      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers) {
+      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers, @Since(FormatVersion.V0_7) Areas areas) {
 
     public FormatVersion version() {
       return releases.version();
@@ -127,9 +131,7 @@ public final class Ledger {
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
           List.of(),
-          false,
-          List.of(),
-          List.of());
+          false, List.of(), List.of(), Areas.NONE);
     }
   }
 
@@ -148,6 +150,11 @@ public final class Ledger {
   private Releases releases;
   private List<SiteAddress> sites;
   private List<TakeOver> takeOvers;
+  private Areas areas;
+
+  /** By group, worked out from the areas when first asked for. */
+  private final Map<String, Rights> rights = new HashMap<>();
+
   private Times times;
   private ClientOutcomes clients;
   private Locks locks;
@@ -181,7 +188,7 @@ public final class Ledger {
     droppedByRehearsal.addAll(image.droppedByRehearsal);
     releases = image.releases;
     sites = List.copyOf(image.sites);
-    takeOvers = List.copyOf(image.takeOvers);
+    takeOvers = List.copyOf(image.takeOvers); areas = image.areas;
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -261,8 +268,7 @@ public final class Ledger {
         history.image(),
         sites,
         rehearsalChangedBaselines,
-        droppedByRehearsal(),
-        takeOvers);
+        droppedByRehearsal(), takeOvers, areas);
   }
 
   private List<String> revokedAndMarks() {
@@ -298,6 +304,32 @@ public final class Ledger {
   /** The site nodes that have been added and not revoked. */
   public List<SiteAddress> sites() {
     return sites;
+  }
+
+  public Areas areas() {
+    return areas;
+  }
+
+  /** Those of a group, or with an empty name those of a client that has none. */
+  public Rights rightsOf(String group) {
+    return rights.computeIfAbsent(group, _ -> new Rights(group, areas));
+  }
+
+  /**
+   * Why the certificate of a commit's client no longer allows it, or null. Its gateway has checked
+   * that too, but may have been behind.
+   */
+  public Reply.@Nullable Refused checkStillAllowed(Command.Commit commit, String name) {
+    long client = commit.id().client();
+    if (hasRevocations() && clients().keyOf(client) instanceof String key && !key.isEmpty() && isRevoked(key)) {
+      return refusalOfRevoked(name);
+    } else if (areas.isEmpty()) {
+      return null;
+    }
+    RequestRights rules = new RequestRights(rightsOf(clients().groupOf(client)));
+    return rules.checkWrites(commit.written()) instanceof Reply.Refused refusal
+        ? refusal
+        : rules.checkWrites(commit.deleted());
   }
 
   /** Oldest first. */
@@ -436,6 +468,11 @@ public final class Ledger {
 
   public boolean isRevoked(int node) {
     return hasRevocations() && isRevoked(Credentials.Subject.ofNode(node).name());
+  }
+
+  public boolean isRevoked(Principal client) {
+    return hasRevocations()
+        && (isRevoked(client.name()) || (!client.key().isEmpty() && isRevoked(client.key())));
   }
 
   /** Why nothing may be done in this name, or null. */
@@ -583,7 +620,11 @@ public final class Ledger {
       case Command.Silent note -> silent.put(note.node(), note);
       case Command.Heard heard -> silent.remove(heard.node());
       case Command.Fence fence -> clients.settle(fence.id(), 0);
-      case Command.Register register -> clients.register(register.client(), register.name());
+      case Command.Register register -> clients.register(register);
+      case Command.SetAreas set -> {
+        areas = set.areas();
+        rights.clear();
+      }
       case Command.Epoch opened -> {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
         times.onEpoch(commitNumber);

@@ -1,4 +1,5 @@
 package dev.keelson.server.sequencer;
+import dev.keelson.protocol.Credentials;
 
 import dev.keelson.protocol.Credentials.Subject;
 import dev.keelson.protocol.FormatVersion;
@@ -160,7 +161,9 @@ final class Membership {
             .filter(id -> Subject.ofNode(id).name().equals(name) && !ledger.isRevoked(id))
             .findAny()
             .orElse(0);
-    if (isNeeded(node, _ -> true, (_, _) -> true)) {
+    if (name.startsWith(Credentials.KEY_PREFIX) && !ledger.version().includes(FormatVersion.V0_7)) {
+      return new Refused(Reason.INVALID, "Revoking one key takes `keelson upgrade finish`");
+    } else if (isNeeded(node, _ -> true, (_, _) -> true)) {
       return new Refused(
           Reason.INVALID,
           "Without %s the cluster would lack a majority for ever. Use `replace-node`, which revokes it as it leaves"

@@ -1,4 +1,8 @@
 package dev.keelson.server.sequencer;
+import dev.keelson.protocol.Areas.Area;
+import dev.keelson.protocol.Rights;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -29,8 +33,8 @@ final class PageAllocator {
   /** By shard, its size once the pages that bulk loads took in this term are filled. */
   private final Int2LongMap expectedBytes = new Int2LongOpenHashMap();
 
-  /** The shard that was last tried for new pages. They take turns. */
-  private int nextShard;
+  /** By area, the place among its shards of the one last tried for new pages. They take turns. */
+  private final Map<String, Integer> lastTried = new HashMap<>();
 
   PageAllocator(
       SequencerContext context,
@@ -46,9 +50,13 @@ final class PageAllocator {
   }
 
   Reply allocate(Request.Allocate request) {
+    String area = request.area();
+    if (!area.isEmpty() && ledger.areas().named(area).isEmpty()) {
+      return AreaRules.unknown(area);
+    }
     int shard = Ids.shard(request.near());
-    if (request.near() == 0 || !ledger.topology().hasShard(shard) || !takesNewPages(shard)) {
-      shard = nextShardWithRoom();
+    if (request.near() == 0 || !ledger.topology().hasShard(shard) || !isIn(area, shard) || !takesNewPages(shard)) {
+      shard = nextShardWithRoom(area);
     }
     if (!hasPagesLeft(shard)) {
       return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
@@ -85,27 +93,65 @@ final class PageAllocator {
     return Reply.DONE;
   }
 
+  /** Shards fill at different rates, so more open before the last few take all new objects. */
   void openShardIfNeeded() {
-    long withRoom = IntStream.range(0, editor.shardCount()).filter(this::isBelowCap).count();
-    // Shards fill at different rates. Open more before the last few take all new objects.
-    if (withRoom < editor.shardCount()
-        && withRoom < ledger.topology().nodes().size()
-        && editor.shardCount() < Ids.MAX_SHARDS) {
-      if (new ReplicaLayout(ledger.topology(), nodes::isUsable).newShard()
-          instanceof Placement placement) {
-        editor.place(editor.shardCount(), placement);
+    int nodeCount = ledger.topology().nodes().size();
+    int[] outside = shardsIn(Rights.NO_AREA);
+    if (withRoom(outside) < Math.min(outside.length, nodeCount)) {
+      var _ = openShard();
+    }
+    // Most areas stay small, so each has only about as many shards with room as it has filled.
+    for (Area area : ledger.areas().all()) {
+      long withRoom = area.shards().stream().filter(this::isBelowCap).count();
+      if (withRoom < Math.min(area.shards().size() - withRoom, nodeCount)) {
+        var _ = openShardIn(area);
       }
     }
   }
 
-  private int nextShardWithRoom() {
-    for (int tries = 0; tries <= editor.shardCount(); tries++) {
-      nextShard = (nextShard + 1) % editor.shardCount();
-      if (takesNewPages(nextShard)) {
+  /** Tells whether one could be opened. Nothing is allocated between the two commands. */
+  boolean openShardIn(Area area) {
+    boolean isOpened = openShard();
+    if (isOpened) {
+      speculative.log(
+          new Command.SetAreas(ledger.areas().with(area.withShard(editor.shardCount() - 1))));
+    }
+    return isOpened;
+  }
+
+  private boolean openShard() {
+    if (editor.shardCount() < Ids.MAX_SHARDS
+        && new ReplicaLayout(ledger.topology(), nodes::isUsable).newShard()
+            instanceof Placement placement) {
+      editor.place(editor.shardCount(), placement);
+      return true;
+    }
+    return false;
+  }
+
+  private long withRoom(int[] shards) {
+    return IntStream.of(shards).filter(this::isBelowCap).count();
+  }
+
+  private int[] shardsIn(String area) {
+    return IntStream.range(0, editor.shardCount()).filter(shard -> isIn(area, shard)).toArray();
+  }
+
+  private boolean isIn(String area, int shard) {
+    return ledger.rightsOf("").areaOf(shard).equals(area);
+  }
+
+  private int nextShardWithRoom(String area) {
+    int[] shards = shardsIn(area);
+    int place = lastTried.getOrDefault(area, 0);
+    for (int tries = 0; tries <= shards.length; tries++) {
+      place = (place + 1) % shards.length;
+      if (takesNewPages(shards[place])) {
         break;
       }
     }
-    return nextShard;
+    lastTried.put(area, place);
+    return shards[place];
   }
 
   private boolean takesNewPages(int shard) {

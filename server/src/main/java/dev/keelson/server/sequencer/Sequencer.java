@@ -1,4 +1,7 @@
 package dev.keelson.server.sequencer;
+import dev.keelson.server.ledger.RequestRights;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Limits;
@@ -346,12 +349,22 @@ final class Sequencer {
     }
   }
 
+  /** Its gateway has checked this too, but may have been behind. */
+  private @Nullable Refused checkAllowed(Forward forward) {
+    Ledger ledger = speculative.ledger();
+    Principal who = forward.principal();
+    if (ledger.isRevoked(who)) {
+      return Ledger.refusalOfRevoked(who.name());
+    }
+    return who.isRestricted() ? new RequestRights(ledger.rightsOf(who.group())).check(forward.request()) : null;
+  }
+
   /** Returns the reply, or null if it comes later. */
   private @Nullable Reply carryOut(int from, Forward forward) {
     String name = forward.principal().name();
     // A gateway resolves its own clients' commits, even after they are revoked.
     if (!(forward.request() instanceof Request.Resolve)
-        && speculative.ledger().checkUnrevoked(name) instanceof Refused refusal) {
+        && checkAllowed(forward) instanceof Refused refusal) {
       speculative.open();
       return refusal;
     } else if (!(forward.request() instanceof Request.Reserve)) {
@@ -380,7 +393,10 @@ final class Sequencer {
       }
       case Request.Register _ -> {
         long client = context.randomId();
-        speculative.log(new Command.Register(client, name));
+        Principal who = forward.principal();
+        speculative.log(speculative.ledger().version().includes(FormatVersion.V0_7)
+            ? new Command.Register(client, name, who.group(), who.key())
+            : new Command.Register(client, name));
         yield new Reply.Registered(client);
       }
       case Request.Now now -> speculative.now(now);
@@ -399,7 +415,10 @@ final class Sequencer {
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
               : Reply.DONE;
-      case Admin.Allocate(int pages) -> placer.pages().allocate(new Request.Allocate(0, pages));
+      case Admin.Allocate(int pages, String area) -> placer.pages().allocate(new Request.Allocate(0, pages, 0, area));
+      case Admin.CreateArea(String area) -> AreaRules.create(speculative, placer.pages(), area);
+      case Admin.Grant grant -> AreaRules.grant(speculative, grant);
+      case Admin.RestoreAreas(Areas areas) -> AreaRules.restore(speculative, areas);
       case Admin.AddNode add -> placer.membership().addNode(add);
       case Admin.AddMirror add -> placer.membership().addMirror(add);
       case Admin.SwitchOver(int node) -> placer.switchOver().request(node);

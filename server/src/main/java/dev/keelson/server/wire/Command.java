@@ -1,4 +1,5 @@
 package dev.keelson.server.wire;
+import dev.keelson.protocol.Areas;
 
 import static dev.keelson.protocol.FormatVersion.V0_5;
 import static dev.keelson.protocol.FormatVersion.V0_6;
@@ -66,7 +67,16 @@ public sealed interface Command {
   record Fence(TxId id) implements Command {}
 
   @Tag(3)
-  record Register(long client, String name) implements Command {}
+  record Register(long client, String name, @Since(V0_7) String group, @Since(V0_7) String key) implements Command {
+    public Register(long client, String name) {
+      this(client, name, "", "");
+    }
+  }
+
+  /** Replaces all areas. */
+  @Tag(230)
+  @Since(V0_7)
+  record SetAreas(Areas areas) implements Command {}
 
   /** Opens a leader's term with a random name for the history that follows. */
   @Tag(4)

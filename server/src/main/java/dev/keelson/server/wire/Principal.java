@@ -12,6 +12,8 @@ import dev.keelson.protocol.Since;
  *     it is one and names none; else 0
  * @param isIssuedHere whether its certificate names this database. Only its gateway knows.
  * @param isOnThisMachine whether it runs on the machine of its gateway, which alone knows
+ * @param group the one to whose areas it is restricted, or empty
+ * @param key names its certificate's key, which can be revoked by itself; or is empty
  */
 public record Principal(
     String name,
@@ -19,10 +21,10 @@ public record Principal(
     @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite,
     @Since(value = FormatVersion.V0_6, droppable = true) long otherDatabase,
     @Since(value = FormatVersion.V0_7, droppable = true) boolean isIssuedHere,
-    @Since(value = FormatVersion.V0_7, droppable = true) boolean isOnThisMachine) {
+    @Since(value = FormatVersion.V0_7, droppable = true) boolean isOnThisMachine, @Since(FormatVersion.V0_7) String group, @Since(value = FormatVersion.V0_7, droppable = true) String key) {
   /** One without a certificate, which only a node on loopback takes. */
   public Principal(String name, Role role) {
-    this(name, role, false, 0, true, true);
+    this(name, role, false, 0, true, true, "", "");
   }
 
   /** Each role may do what those before it may. */
@@ -32,7 +34,11 @@ public record Principal(
     ADMIN
   }
 
-  public boolean may(Role needed) {
+  public boolean isRestricted() {
+ return !group.isEmpty();
+}
+
+public boolean may(Role needed) {
     return role.compareTo(needed) >= 0;
   }
 }

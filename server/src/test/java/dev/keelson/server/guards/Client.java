@@ -35,7 +35,10 @@ final class Client implements ClientLink {
   /** What has come unasked so far. */
   final List<Reply> unasked = new ArrayList<>();
 
-  long id;
+  /** All that has come so far. */
+final List<Answer> received = new ArrayList<>();
+
+long id;
   long epoch;
   long through;
   boolean closed;
@@ -44,12 +47,18 @@ final class Client implements ClientLink {
 
   private final Cluster cluster;
   private final String name;
+private final String group;
   private final Listener listener;
   private final Map<Long, CompletableFuture<Reply>> calls = new HashMap<>();
   private int lanes;
 
   /** Connects without opening the session. Only "admin" has more than a writer's rights. */
   Client(Cluster cluster, int gateway, String name) {
+this(cluster, gateway, name, "");
+}
+
+Client(Cluster cluster, int gateway, String name, String group) {
+this.group = group;
     this.cluster = cluster;
     this.gateway = gateway;
     this.name = name;
@@ -172,7 +181,7 @@ final class Client implements ClientLink {
   @Override
   public Principal principal() {
     var role = name.equals("admin") ? Principal.Role.ADMIN : Principal.Role.WRITER;
-    return new Principal(name, role, false, 0, true, isOnNodesMachine);
+    return new Principal(name, role, false, 0, true, isOnNodesMachine, group, "");
   }
 
   @Override
@@ -182,7 +191,8 @@ final class Client implements ClientLink {
 
   @Override
   public void send(Answer answer) {
-    if (answer.id() == 0) {
+    received.add(answer);
+if (answer.id() == 0) {
       unasked.add(answer.reply());
     }
     if (answer.changes() instanceof Answer.Changes news) {

@@ -40,8 +40,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class TlsTest {
   /** Her certificate names no database, and she calls from loopback. */
-  private static final Principal ADA =
-      new Principal("ada", Principal.Role.READER, false, 0, false, true);
+  private static Principal ada(Path credentials) throws IOException {
+    String key = Credentials.keyNameOf(Credentials.load(credentials).certificate());
+    return new Principal("ada", Principal.Role.READER, false, 0, false, true, "", key);
+  }
 
   @TempDir Path folder;
   private TestAuthority authority;
@@ -60,11 +62,11 @@ class TlsTest {
 
   @Test
   void theCertificateNamesTheClient() throws Exception {
-    SocketFactory ada = socketsOf(authority.issue("ada", "reader"));
+Path issued = authority.issue("ada", "reader"); SocketFactory ada = socketsOf(issued);
     for (int visit = 0; visit < 3; visit++) { // Later visits may resume the TLS session.
       try (Caller caller = new Caller(node, ada)) {
         caller.greet(new Hello.Client("root")).expectService();
-        assertThat(node.connected.take().principal()).isEqualTo(ADA);
+        assertThat(node.connected.take().principal()).isEqualTo(ada(issued));
         assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
             .isEqualTo(2);
       }
@@ -81,13 +83,13 @@ class TlsTest {
             return new FilterOutputStream(super.getOutputStream()); // It writes byte by byte.
           }
         };
-    SSLSocketFactory ada = socketsOf(authority.issue("ada", "reader"));
+    Path issued = authority.issue("ada", "reader"); SSLSocketFactory  ada = socketsOf(issued);
     trickling.connect(Addresses.resolve(node.config.listen()));
 
     try (Caller caller =
         new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
       caller.greet(new Hello.Client("root")).expectService();
-      assertThat(node.connected.take().principal()).isEqualTo(ADA);
+      assertThat(node.connected.take().principal()).isEqualTo(ada(issued));
     }
   }
 

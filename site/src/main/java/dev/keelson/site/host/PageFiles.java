@@ -1,4 +1,5 @@
 package dev.keelson.site.host;
+import java.util.function.LongPredicate;
 
 import dev.keelson.client.internal.cachefile.RecordFile;
 import dev.keelson.protocol.Codec;
@@ -110,6 +111,11 @@ final class PageFiles implements PageStore, AutoCloseable {
   }
 
   @Override
+public boolean containsAny(LongPredicate pages) {
+synchronized (index) { return index.keySet().longStream().map(PageStore::pageOf).anyMatch(pages); }
+}
+
+@Override
   public boolean isBusy() {
     return queuedBytes.get() > BUSY_BYTES;
   }

@@ -126,7 +126,7 @@ public final class SiteServer implements AutoCloseable {
   private static Credentials load(Path folder, String name) throws IOException {
     Credentials loaded = Credentials.load(folder);
     Credentials.checkKeyIsPrivate(folder);
-    if (!Credentials.subjectOf(loaded.certificate()).equals(Credentials.Subject.ofSite(name))) {
+    if (!Credentials.subjectOf(loaded.certificate()).isSite(name)) {
       throw new IOException(folder + " does not hold the credentials of " + name);
     }
     return loaded;

@@ -1,4 +1,7 @@
 package dev.keelson.cli.commands.cluster;
+import dev.keelson.cli.console.TextTable;
+import java.util.Objects;
+import dev.keelson.protocol.Areas;
 
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.backup.Original;
@@ -37,7 +40,7 @@ import picocli.CommandLine.Parameters;
     name = "credentials",
     description = "Issue, renew and revoke the identities of workstations and people.",
     subcommands = {
-      CredentialsCommand.Issue.class,
+      CredentialsCommand.Issue.class, CredentialsCommand.ListKeys.class,
       RenewCommand.class,
       RenewCommand.Authority.class,
       CredentialsCommand.Revoke.class
@@ -107,8 +110,11 @@ public final class CredentialsCommand {
         description = "Who it is for, as others will see it.")
     String name;
 
-    @Option(names = "--role", required = true, description = "reader, writer or admin.")
-    CertificateAuthority.Role role;
+    @Option(names = "--role", description = "reader, writer or admin, for the whole database.")
+    CertificateAuthority.@Nullable Role role;
+
+    @Option(names = "--group", description = "In place of --role: only what `keelson area grant` gives this group.")
+    @Nullable String group;
 
     @Option(
         names = "--out",
@@ -122,14 +128,18 @@ public final class CredentialsCommand {
     @Override
     public Integer call() throws IOException {
       ClusterFolder cluster = folder.get();
-      if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
+      if ((role == null) == (group == null)) {
+        throw misuse("Give either --role or --group");
+      } else if (group != null && (!Areas.isValidName(group) || group.equals(Areas.EVERYONE))) {
+        throw misuse("A group's name has " + Areas.NAME_RULE + ", and is not " + Areas.EVERYONE);
+      } else if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
         throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
       } else if (target == null && !name.matches("\\w[\\w.@-]*")) {
         throw misuse("This name is no good for a folder, so give --out");
       } else if (cluster.hasRevoked(name)) {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
-      CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
+      CertificateAuthority.Issued issued = group != null ? cluster.issue(Credentials.Subject.ofMember(name, group), Duration.ofDays(days)) : cluster.issue(name, Objects.requireNonNull(role), Duration.ofDays(days));
       Path made = issued.writeForPersonTo(target == null ? Path.of(name) : target);
       listRevokedNodes(made, cluster.revoked());
       out().printf("Wrote the credentials of %s to %s.%n", name, made);
@@ -182,9 +192,28 @@ public final class CredentialsCommand {
     }
   }
 
+  @Command(name = "list", description = "List the keys that the folder has certified, by which one lost certificate is revoked.")
+  static final class ListKeys extends Subcommand {
+    @Mixin FolderOption folder;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFolder cluster = folder.get();
+      cluster.requireSecured();
+      List<List<String>> rows = new ArrayList<>();
+      rows.add(List.of("KEY", "NAME", "ROLE", "ISSUED", ""));
+      for (List<String> key : cluster.keys()) {
+        boolean isRevoked = cluster.hasRevoked(key.get(0)) || cluster.hasRevoked(key.get(1));
+        rows.add(Stream.concat(key.stream(), Stream.of(isRevoked ? "revoked" : "")).toList());
+      }
+      TextTable.print(rows, out());
+      return 0;
+    }
+  }
+
   @Command(
       name = "revoke",
-      description = "Shut out every certificate with a name, at once and for ever.",
+      description = "Shut out one key, or every certificate with a name, at once and for ever.",
       footer =
           """
 
@@ -209,7 +238,7 @@ public final class CredentialsCommand {
     @Parameters(
         arity = "0..1",
         paramLabel = "NAME",
-        description = "The name that the credentials were issued to.")
+        description = "The name that the credentials were issued to, or one key from `credentials list`.")
     @Nullable String name;
 
     @Option(
@@ -260,7 +289,7 @@ public final class CredentialsCommand {
     }
 
     private void revokeOne(String name, ClientOptions options, Path own) throws IOException {
-      if (nameIn(own).equals(name)) {
+      if (nameIn(own).equals(name) || Credentials.keyNameOf(Credentials.load(own).certificate()).equals(name)) {
         throw new CommandException(
             "Revoking %s would shut you out. Issue another admin's credentials, and revoke with those."
                 .formatted(name));

@@ -80,6 +80,9 @@ public final class SiteCommand {
         description = "What a new site node binds. Default: its address.")
     @Nullable String listen;
 
+    @Option(names = "--group", description = "Serve only this group, and read only its areas. Default: serve those with no group.")
+    @Nullable String group;
+
     @Override
     public Integer call() throws IOException {
       String site = fullName(name);
@@ -108,8 +111,14 @@ public final class SiteCommand {
             && !cluster.knowsSite(site)) {
           throw new CommandException(site + " is a workstation's name. Choose another.");
         }
-        admin.addSite(new SiteAddress(site, address));
-        Path made = cluster.addSite(site, bound, database.bothSites());
+        String served = group == null ? cluster.groupOfSite(site) : group;
+        if (!served.equals(cluster.groupOfSite(site)) && cluster.knowsSite(site)) {
+          throw new CommandException(site + " cannot change its group. Add another site node.");
+        } else if (!served.isEmpty() && !cluster.isSecured()) {
+          throw new CommandException("Only a cluster with TLS has groups.");
+        }
+        admin.addSite(new SiteAddress(site, address, served));
+        Path made = cluster.addSite(site, served, bound, database.bothSites());
         if (cluster.isSecured()) {
           CredentialsCommand.Issue.listRevokedNodes(
               made.resolve("credentials"), database.revoked());

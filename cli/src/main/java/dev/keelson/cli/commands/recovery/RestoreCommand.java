@@ -76,6 +76,9 @@ public final class RestoreCommand extends Subcommand {
     } else if (someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
       out().println("All parts are restored.");
     }
+    if (!restore.areas().isEmpty()) {
+      out().println("Groups have the rights of the backup's time. Check them with `keelson area list`.");
+    }
     RestoredNames.share(cluster, folder.get(), restore.highestNode(), restore.revoked());
     if (promote) {
       PromoteCommand.promote(cluster, folder.get(), declared, false, out());

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.cache;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
@@ -102,6 +103,8 @@ public final class Cache {
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
 
+  private volatile Rights rights = Rights.FULL;
+
   public Cache(long budgetBytes) {
     this(budgetBytes, () -> false);
   }
@@ -172,6 +175,23 @@ public final class Cache {
   /** Whether it replaced a cache whose history it shares up to a take-over. */
   public boolean followsTakeOver() {
     return sharedThrough != Long.MAX_VALUE;
+  }
+
+  /** As the cluster last told them. */
+  public Rights rights() {
+    return rights;
+  }
+
+  public void setRights(Rights rights) {
+    this.rights = rights;
+  }
+
+  /** Whether it may hold, or its file may have held, anything that these rights do not allow. */
+  public boolean exceeds(Rights later) {
+    return later.isRestricted()
+        && ((rights.isRestricted() && !later.readsAllOf(rights))
+            || !pages.all().stream().allMatch(page -> later.mayRead(page.id))
+            || !unloaded.allMatch(later::mayRead));
   }
 
   public long identity() {
@@ -271,20 +291,20 @@ public final class Cache {
 
   /** Empties this cache, and returns another in its place. */
   public Cache replace() {
-    return replace(0);
+    return replace(0, rights);
   }
 
   /**
    * Like {@link #replace()}, for a history that is this one's up to a commit. The new cache takes
-   * over the versions up to there, unverified (I6), and the rest of the cache file.
+   * over the versions up to there, unverified (I6), and the rest of the cache file, as far as the rights allow.
    */
-  public Cache replace(long shared) {
+  public Cache replace(long shared, Rights later) {
     isVoid = true;
     ArrayDeque<Page> kept = new ArrayDeque<>(shared == 0 ? List.of() : pages.byRecency());
     Unloaded pending = unloaded.take();
     clear();
     Cache next = new Cache(budget, pullPolicy.isForced);
-    next.watched.addAll(watched);
+    next.rights = later; next.watched.addAll(watched);
     if (picture.isKept()) {
       next.picture.keepFrom(0);
     }
@@ -306,7 +326,7 @@ public final class Cache {
     for (Version version : versions) {
       later |= version.number() > sharedThrough ? Ids.bit(version.id()) : 0;
     }
-    if (later == 0 || (known & ~later) != 0) {
+    if (rights.mayRead(id) && (later == 0 || (known & ~later) != 0)) {
       updates.restore(
           id, Math.min(verified, sharedThrough), known & ~later, lost | later, versions);
     }

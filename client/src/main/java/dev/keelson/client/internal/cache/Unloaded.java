@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.cache;
+import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Ids;
 import java.util.function.Consumer;
@@ -46,7 +47,11 @@ public final class Unloaded {
     return pages.maskOf(page) != 0;
   }
 
-  /** Tells whether the page was still to be loaded. */
+  boolean allMatch(LongPredicate test) {
+return IntStream.range(0, pages.pageCount()).mapToLong(pages::page).allMatch(test);
+}
+
+/** Tells whether the page was still to be loaded. */
   public boolean take(long page) {
     return pages.remove(Ids.of(page, 0));
   }

@@ -1,4 +1,5 @@
 package dev.keelson.simulation.world;
+import java.util.function.LongPredicate;
 
 import dev.keelson.server.node.disk.store.Place;
 import dev.keelson.site.PageStore;
@@ -62,6 +63,11 @@ final class SiteDisk implements PageStore {
   }
 
   @Override
+public boolean containsAny(LongPredicate pages) {
+return this.pages.keySet().stream().mapToLong(PageStore::pageOf).anyMatch(pages);
+}
+
+@Override
   public boolean isBusy() {
     return isHung;
   }

@@ -47,18 +47,25 @@ public final class SiteFeeds {
    * forgets all sites.
    */
   public static Reply.@Nullable Refused checkCertificate(Ledger ledger, Session session) {
-    return session.link.principal().isSite() ? checkListed(ledger, session.name) : null;
+    return session.link.principal().isSite() ? checkListed(ledger, session) : null;
   }
 
-  private static Reply.@Nullable Refused checkListed(Ledger ledger, String name) {
-    return ledger.sites().stream().anyMatch(site -> site.name().equals(name))
+  /** A workstation trusts what a site node shows, so it hears only of those of its own group. */
+  public static List<SiteAddress> sitesFor(Session session, Ledger ledger) {
+    String group = session.link.principal().group();
+    return ledger.sites().stream().filter(site -> site.group().equals(group)).toList();
+  }
+
+  private static Reply.@Nullable Refused checkListed(Ledger ledger, Session session) {
+    String name = session.name;
+    return sitesFor(session, ledger).stream().anyMatch(site -> site.name().equals(name))
         ? null
         : new Reply.Refused(Reason.DENIED, name + " is unknown here. Run `keelson site add`");
   }
 
   /** Serves a {@link Request.Follow}. */
   public void follow(Session session, long call) {
-    if (checkListed(feed.ledger(), session.name) instanceof Reply.Refused refusal) {
+    if (checkListed(feed.ledger(), session) instanceof Reply.Refused refusal) {
       sessions.answer(session, call, refusal);
       return;
     }
@@ -77,10 +84,10 @@ public final class SiteFeeds {
     }
     if (!feed.ledger().sites().equals(sites)) {
       sites = feed.ledger().sites();
-      Answer news = new Answer(0, null, new Reply.Sites(sites));
+      
       for (Session session :
           sessions.all().stream().filter(one -> one.open && !releases.isOutdated(one)).toList()) {
-        session.link.send(news);
+        session.link.send(new Answer(0, null, new Reply.Sites(sitesFor(session, feed.ledger()))));
       }
     }
   }

@@ -49,7 +49,7 @@ public final class Tls {
           Principal.Role.READER,
           "writer",
           Principal.Role.WRITER,
-          "admin",
+          "group", Principal.Role.WRITER, "admin",
           Principal.Role.ADMIN,
           "node",
           Principal.Role.ADMIN);
@@ -169,8 +169,8 @@ public final class Tls {
   static @Nullable String denialOf(Channel channel) throws SSLPeerUnverifiedException {
     if (!(subjectOf(channel) instanceof Credentials.Subject subject)) {
       return null;
-    } else if (!ROLES.containsKey(subject.role())) {
-      return "the certificate has no role: its subject needs OU=reader, OU=writer or OU=admin";
+    } else if (!ROLES.containsKey(subject.kind()) || subject.role().equals("group")) {
+      return "the certificate has no role: its subject needs OU=reader, OU=writer, OU=admin or OU=group:NAME";
     } else if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
       return "the certificate has no usable name: its subject needs a CN of 1 to %s characters"
           .formatted(Limits.NAME_CHARS);
@@ -181,16 +181,17 @@ public final class Tls {
   /** For a certificate that has no {@link #denialOf denial}. */
   static Principal principalOf(Channel channel, Credentials.Subject subject, long database)
       throws SSLPeerUnverifiedException {
-    Principal.Role role = Objects.requireNonNull(ROLES.get(subject.role()));
+    Principal.Role role = Objects.requireNonNull(ROLES.get(subject.kind()));
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
-    long named = Credentials.databaseOf((X509Certificate) session.getPeerCertificates()[0]);
+    var certificate = (X509Certificate) session.getPeerCertificates()[0];
+long named = Credentials.databaseOf(certificate);
     return new Principal(
         subject.name(),
         role,
-        subject.role().equals("site"),
+        subject.kind().equals("site"),
         otherDatabaseOf(channel, database),
         named != 0 && named == database,
-        isWithinMachine(channel.remoteAddress(), channel.localAddress()));
+        isWithinMachine(channel.remoteAddress(), channel.localAddress()), subject.group(), Credentials.keyNameOf(certificate));
   }
 
   /** A machine that calls one of its own addresses does so from that address. */

@@ -1,0 +1,122 @@
+package dev.keelson.cli.commands.cluster;
+
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.commands.data.CopyCommand;
+import dev.keelson.cli.console.SecondSiteNews;
+import dev.keelson.cli.console.TextTable;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The commands for areas, and for the rights that groups have to them. */
+@Command(
+    name = "area",
+    description = "Give a group, such as a subcontractor, rights to one ship.",
+    subcommands = {
+      AreaCommand.Create.class,
+      AreaCommand.Grant.class,
+      AreaCommand.ListAll.class,
+      CopyCommand.class
+    })
+public final class AreaCommand {
+  private AreaCommand() {}
+
+  private static String wordFor(Areas.Right right) {
+    return right.name().toLowerCase(Locale.ROOT);
+  }
+
+  @Command(name = "create", description = "Create an empty area. It is never removed or renamed.")
+  static final class Create extends Subcommand {
+    @Mixin ConnectionOptions connection;
+
+    @Parameters(paramLabel = "AREA", description = "Such as hull-217.")
+    String name;
+
+    @Override
+    public Integer call() {
+      if (!Areas.isValidName(name)) {
+        throw misuse("An area's name has " + Areas.NAME_RULE);
+      }
+      try (AdminClient admin = AdminClient.connect(connection.clientOptions())) {
+        boolean existed = admin.describe().scope().areas().named(name).isPresent();
+        admin.createArea(name);
+        out().println(existed ? name + " exists already." : "Created " + name + ".");
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "grant",
+      description = "Set a group's right to an area, in place of its last.",
+      footer =
+          """
+
+          Taking a right away ends the group's sessions. Its clients connect again, and erase what
+          they have cached and may no longer read. Their unsaved edits stay.""")
+  static final class Grant extends Subcommand {
+    @Mixin ConnectionOptions connection;
+
+    @Parameters(index = "0", paramLabel = "AREA", description = "As `area list` shows it.")
+    String area;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "GROUP",
+        description = "As given to `credentials issue --group`, or everyone for all groups.")
+    String group;
+
+    @Parameters(index = "2", paramLabel = "RIGHT", description = "read, write or none.")
+    Areas.Right right;
+
+    @Override
+    public Integer call() {
+      ClientOptions options = connection.clientOptions();
+      try (AdminClient admin = AdminClient.connect(options)) {
+        Areas.Area before = admin.describe().scope().areas().named(area).orElse(null);
+        if (right == Areas.Right.NONE
+            && before != null
+            && before.grants().stream().noneMatch(grant -> grant.group().equals(group))) {
+          throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
+        }
+        admin.grant(area, new Areas.Grant(group, right));
+        Areas.Right now = admin.describe().scope().areas().named(area).orElseThrow().rightOf(group);
+        out().printf("The right of %s to %s is now: %s.%n", group, area, wordFor(now));
+        if (now.compareTo(right) > 0) {
+          out().println("That is because everyone has it.");
+        }
+      }
+      SecondSiteNews.ofGrant(options, out());
+      return 0;
+    }
+  }
+
+  @Command(name = "list", description = "List the areas and their rights. A group sees its own.")
+  static final class ListAll extends Subcommand {
+    @Mixin ConnectionOptions connection;
+
+    @Override
+    public Integer call() {
+      List<List<String>> rows = new ArrayList<>(List.of(List.of("AREA", "SHARDS", "RIGHTS")));
+      try (AdminClient admin = AdminClient.connect(connection.clientOptions())) {
+        for (Areas.Area area : admin.describe().scope().areas().all()) {
+          String rights =
+              area.grants().stream()
+                  .map(grant -> grant.group() + ": " + wordFor(grant.right()))
+                  .collect(Collectors.joining(", "));
+          rows.add(List.of(area.name(), String.valueOf(area.shards().size()), rights));
+        }
+      }
+      TextTable.print(rows, out());
+      return 0;
+    }
+  }
+}

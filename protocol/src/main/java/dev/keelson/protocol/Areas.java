@@ -1,0 +1,89 @@
+package dev.keelson.protocol;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A database's areas, by name. An area is a set of shards, with the rights that groups have to it.
+ * A shard never changes its area. One that is in none is closed to all groups.
+ */
+public record Areas(List<Area> all) {
+  public static final Areas NONE = new Areas(List.of());
+
+  /** As a group, this stands for all groups. */
+  public static final String EVERYONE = "everyone";
+
+  public static final int MAX_AREAS = 500;
+  public static final int MAX_GRANTS_AN_AREA = 100;
+
+  /** What the name of an area or a group may be, for messages. */
+  public static final String NAME_RULE = "up to 40 lower-case letters, digits and hyphens";
+
+  /** Each includes those before it. */
+  public enum Right {
+    NONE,
+    READ,
+    WRITE
+  }
+
+  public record Grant(String group, Right right) {}
+
+  public record Area(String name, List<Integer> shards, List<Grant> grants) {
+    public Right rightOf(String group) {
+      return grants.stream()
+          .filter(grant -> grant.group.equals(group) || grant.group.equals(EVERYONE))
+          .map(Grant::right)
+          .max(Comparator.naturalOrder())
+          .orElse(Right.NONE);
+    }
+
+    public Area withShard(int shard) {
+      return new Area(name, Stream.concat(shards.stream(), Stream.of(shard)).toList(), grants);
+    }
+
+    /** With this grant in place of the group's last. */
+    public Area with(Grant grant) {
+      Stream<Grant> others = grants.stream().filter(other -> !other.group.equals(grant.group));
+      return new Area(
+          name,
+          shards,
+          Stream.concat(others, Stream.of(grant))
+              .filter(one -> one.right != Right.NONE)
+              .sorted(Comparator.comparing(Grant::group))
+              .toList());
+    }
+  }
+
+  public static boolean isValidName(String name) {
+    return name.matches("[a-z0-9][a-z0-9-]{0,39}");
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  public Optional<Area> named(String name) {
+    return all.stream().filter(area -> area.name.equals(name)).findFirst();
+  }
+
+  /** With this area in place of any that has its name. */
+  public Areas with(Area area) {
+    Stream<Area> others = all.stream().filter(other -> !other.name.equals(area.name));
+    return new Areas(
+        Stream.concat(others, Stream.of(area)).sorted(Comparator.comparing(Area::name)).toList());
+  }
+
+  /** Only the areas that the group may read, each with only that group's right. */
+  public Areas seenBy(String group) {
+    return new Areas(
+        all.stream()
+            .filter(area -> area.rightOf(group) != Right.NONE)
+            .map(
+                area ->
+                    new Area(
+                        area.name, area.shards, List.of(new Grant(group, area.rightOf(group)))))
+            .toList());
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keelson.protocol;
+
+import dev.keelson.protocol.Areas.Area;
+import dev.keelson.protocol.Areas.Right;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one group may do with each page, and which area each shard is in. A client that has no group
+ * is not restricted. All groups may read the roots, and none may change them.
+ */
+public final class Rights {
+  /** As an area's name, this stands for the shards that are in none. */
+  public static final String NO_AREA = "";
+
+  /** Those of a client with no group, in a database with no areas. */
+  public static final Rights FULL = new Rights("", Areas.NONE);
+
+  private final String group;
+  private final Areas areas;
+  private final Map<Integer, String> areaByShard = new HashMap<>();
+  private final BitSet readable = new BitSet();
+  private final BitSet writable = new BitSet();
+
+  /** The group is empty for a client that has none. */
+  public Rights(String group, Areas all) {
+    this.group = group;
+    this.areas = group.isEmpty() ? all : all.seenBy(group);
+    for (Area area : areas.all()) {
+      boolean writes = area.rightOf(group) == Right.WRITE;
+      for (int shard : area.shards()) {
+        areaByShard.put(shard, area.name());
+        readable.set(shard);
+        writable.set(shard, writes);
+      }
+    }
+  }
+
+  public String group() {
+    return group;
+  }
+
+  public boolean isRestricted() {
+    return !group.isEmpty();
+  }
+
+  /** Those that the group may know of. */
+  public Areas areas() {
+    return areas;
+  }
+
+  public boolean mayRead(long page) {
+    return !isRestricted() || page == Ids.ROOT_PAGE || isIn(readable, page);
+  }
+
+  public boolean mayWrite(long page) {
+    return !isRestricted() || isIn(writable, page);
+  }
+
+  /** The areas that it may create objects in. */
+  public List<String> writableAreas() {
+    return areas.all().stream()
+        .filter(area -> !isRestricted() || area.rightOf(group) == Right.WRITE)
+        .map(Area::name)
+        .toList();
+  }
+
+  /** The name of a shard's area, or {@link #NO_AREA} if it has none that the group knows of. */
+  public String areaOf(int shard) {
+    return areaByShard.getOrDefault(shard, NO_AREA);
+  }
+
+  /** The first shard from this one on that a restricted group may read, or -1. */
+  public int nextReadable(int shard) {
+    return readable.nextSetBit(shard);
+  }
+
+  public boolean readsAllOf(Rights other) {
+    return !isRestricted() || (other.isRestricted() && covers(readable, other.readable));
+  }
+
+  public boolean includes(Rights other) {
+    return readsAllOf(other) && (!isRestricted() || covers(writable, other.writable));
+  }
+
+  /** The refusal to use an object. It does not say whether there is one. */
+  public Reply.Refused denial(long id, Right needed) {
+    String what = Ids.page(id) == Ids.ROOT_PAGE ? "the roots" : "object " + id;
+    return new Reply.Refused(
+        Reply.Reason.DENIED,
+        "The group %s may not %s %s"
+            .formatted(group, needed == Right.WRITE ? "change" : "read", what));
+  }
+
+  /** The refusal of a query for a page that the group may not read. */
+  public Reply.Refused denialOf(PageQuery query) {
+    return denial(Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask()) % Ids.SLOTS), Right.READ);
+  }
+
+  private static boolean isIn(BitSet shards, long page) {
+    return Ids.isValidPage(page) && shards.get(Ids.shardOfPage(page));
+  }
+
+  private static boolean covers(BitSet shards, BitSet others) {
+    return others.stream().allMatch(shards::get);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.ledger.RequestRights;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the requests of groups within their areas, and their sessions up with their rights. {@link
+ * RestrictedLink} checks the answers.
+ */
+final class AreaAccess {
+  private static final ReleaseNumber WITH_AREAS = ReleaseNumber.parse(FormatVersion.V0_7.release());
+
+  private final LedgerView feed;
+  private final Sessions sessions;
+
+  /** What the sessions were last told of. */
+  private Areas seen;
+
+  AreaAccess(LedgerView feed, Sessions sessions) {
+    this.feed = feed;
+    this.sessions = sessions;
+    this.seen = feed.ledger().areas();
+  }
+
+  /** The denial of a request, or null. */
+  Reply.@Nullable Refused check(Session session, Request request) {
+    catchUp();
+    if (session.link.principal().isRestricted()) {
+      return new RequestRights(rightsOf(session)).check(request);
+    }
+    return !seen.isEmpty()
+            && request instanceof Request.Commit commit
+            && !knowsAreas(session)
+            && writesInArea(commit)
+        ? new Reply.Refused(
+            Reply.Reason.DENIED,
+            "This changes an area. That takes a client of " + WITH_AREAS + " or later")
+        : null;
+  }
+
+  /** The scan that skips the shards which the session may not read. */
+  Request.Scan within(Session session, Request.Scan scan) {
+    if (!session.link.principal().isRestricted()
+        || (scan.fromId() != 0 && !Ids.isValid(scan.fromId()))) {
+      return scan;
+    }
+    int from = Ids.shard(scan.fromId());
+    int next = rightsOf(session).nextReadable(from);
+    // The first shard that does not exist ends a scan.
+    int shard = next >= 0 ? next : feed.ledger().topology().shards().size();
+    return shard == from ? scan : new Request.Scan(scan.snapshot(), Ids.firstOf(shard), scan.since());
+  }
+
+  /** Acts on changed areas. It must run before a later commit reaches any session. */
+  @SuppressWarnings("ReferenceEquality") // It runs for every commit.
+  void catchUp() {
+    Areas before = seen;
+    seen = feed.ledger().areas();
+    if (seen == before) {
+      return;
+    }
+    Map<String, Rights> earlier = new HashMap<>();
+    for (Session session : List.copyOf(sessions.all())) {
+      Rights now = rightsOf(session);
+      Rights old = earlier.computeIfAbsent(now.group(), group -> new Rights(group, before));
+      if (!now.includes(old)) {
+        sessions.close(session);
+      } else if (session.open && knowsAreas(session) && !now.areas().equals(old.areas())) {
+        session.link.send(new Answer(0, null, Reply.Scope.of(now)));
+      }
+    }
+  }
+
+  private Rights rightsOf(Session session) {
+    return feed.ledger().rightsOf(session.link.principal().group());
+  }
+
+  /** An earlier client would put an area's new objects, such as those of its indexes, outside. */
+  private static boolean knowsAreas(Session session) {
+    return session.link.release().compareTo(WITH_AREAS) >= 0;
+  }
+
+  private boolean writesInArea(Request.Commit commit) {
+    Rights all = feed.ledger().rightsOf("");
+    return commit.writes().stream().anyMatch(write -> !all.areaOf(Ids.shard(write.id())).isEmpty());
+  }
+}
