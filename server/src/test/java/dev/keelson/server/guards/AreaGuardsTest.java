@@ -78,7 +78,7 @@ class AreaGuardsTest {
       }
       sent.add(request);
     }
-    firm.commit(blind(other, SECRET + " again"), blind(outside, SECRET + " again"));
+    firm.commit(blind(outside, SECRET + " again"), blind(other, SECRET + " again"));
     member.ask(Request.Sync.PLAIN);
 
     assertThat(member.closed).isFalse();
