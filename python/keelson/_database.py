@@ -176,6 +176,7 @@ def connect(
     cache_file: str | os.PathLike[str] | None = None,
     timeout: float = 30,
     rehearsal: bool = False,
+    area: str | None = None,
 ) -> Database:
     """Starts a bridge, and connects it to the cluster of these `host:port` nodes.
 
@@ -194,6 +195,7 @@ def connect(
             cacheFile=cache_file and os.fspath(cache_file),
             timeoutMillis=round(timeout * 1000),
             rehearsal=rehearsal,
+            area=area,
         )
     except BaseException:
         pipe.close()

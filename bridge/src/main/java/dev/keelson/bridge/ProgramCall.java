@@ -20,7 +20,7 @@ record ProgramCall(long id, String op, JsonNode arguments) {
   private static final Set<String> NAMES =
       Set.of(
           """
-          id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
+          id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal area \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
           types defaults cursor indexes at values announce records commit\

@@ -1,4 +1,5 @@
 package dev.keelson.cli;
+import dev.keelson.client.internal.Client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,6 +93,52 @@ class SiteCommandsTest {
         assertThat(engineer.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
       }
       Run.keelson("site", "add", "busan", busan.address(), at, home).failsWith("another name");
+    }
+  }
+
+  @Test
+  void groupsSiteNodeServesOnlyThatGroupItsOwnAreas() throws IOException {
+    List<SlowLink> links = new ArrayList<>();
+    UnaryOperator<String> behindLink =
+        listen -> {
+          links.add(new SlowLink(listen));
+          return links.getLast().address();
+        };
+    try (LocalCluster cluster =
+            Clusters.started(
+                folder.resolve("cluster"),
+                Clusters.small(1).withTls(true).withAdvertise(behindLink));
+        SlowLink link = links.getFirst()) {
+      List<String> at = Clusters.at(cluster);
+      String home = "--folder=" + cluster.folder().path();
+      SiteAddress yard = new SiteAddress("site-yard", LoopbackPorts.reserve(), "yard");
+      Path bob = folder.resolve("bob");
+      Run.keelson("area", "create", "ferry", at).succeeds();
+      Run.keelson("area", "grant", "ferry", "yard", "write", at).succeeds();
+      Run.keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", bob).succeeds();
+      Run.keelson("site", "add", "yard", yard.address(), "--group=yard", at, home).succeeds();
+      Run.keelson("site", "add", "yard", yard.address(), "--group=other", at, home).failsWith("cannot change its group");
+      ClientOptions options = cluster.clientOptions();
+      link.delayBy(Duration.ofMillis(25));
+      try (LocalSite site =
+              new LocalSite(cluster.folder(), options, yard, yard.address(), Clusters.small(1));
+          Database firm = Database.connect(options);
+          Database owner = Database.connect(options.withArea("ferry"));
+          Client member = (Client) Database.connect(options.withCredentials(bob))) {
+        long secret = firm.update(tx -> tx.create(VALUE));
+        long part = owner.update(tx -> tx.create(VALUE));
+        site.awaitReady(1, Clusters.PATIENCE);
+        assertThat(Waiting.until(Clusters.PATIENCE, member.session::hasSite)).isTrue();
+
+        assertThat(member.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
+        member.write(tx -> tx.put(part, new byte[] {7}));
+        assertThatThrownBy(() -> member.read(view -> view.get(secret))).isInstanceOf(AccessDeniedException.class);
+        assertThat(((Client) firm).session.hasSite()).isFalse();
+
+        Run.keelson("area", "grant", "ferry", "yard", "none", at).succeeds();
+
+        assertThatThrownBy(() -> member.read(view -> view.get(part))).isInstanceOf(AccessDeniedException.class);
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder with this workstation's certificate, or null on loopback
  * @param rehearsal whether to use only a restored database that has not been promoted. Otherwise
  *     the client never uses one. A rehearsal's client leaves the cache file alone
+ * @param area where objects with no neighbour are created, or empty. See {@link #withArea}
  */
 public record ClientOptions(
     List<String> addresses,
@@ -25,8 +26,8 @@ public record ClientOptions(
     @Nullable Path cacheFile,
     Duration timeout,
     @Nullable Path credentials,
-    boolean rehearsal) {
-  public ClientOptions {
+    boolean rehearsal, String area) {
+ public ClientOptions {
     addresses = List.copyOf(addresses);
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("Give at least one node's address, as host:port");
@@ -34,6 +35,11 @@ public record ClientOptions(
     if (cacheBytes < 0 || !timeout.isPositive()) {
       throw new IllegalArgumentException("cacheBytes must not be negative, and timeout positive");
     }
+  }
+
+  /** Options that name no area. */
+  public ClientOptions(List<String> addresses, String name, long cacheBytes, @Nullable Path cacheFile, Duration timeout, @Nullable Path credentials, boolean rehearsal) {
+    this(addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, "");
   }
 
   /** Options for a live database. */
@@ -57,7 +63,7 @@ public record ClientOptions(
 
   public ClientOptions withName(String name) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   /**
@@ -85,7 +91,7 @@ public record ClientOptions(
    */
   public ClientOptions withCacheBytes(long cacheBytes) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   /**
@@ -126,7 +132,7 @@ public record ClientOptions(
    */
   public ClientOptions withCacheFile(@Nullable Path cacheFile) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   /**
@@ -137,16 +143,24 @@ public record ClientOptions(
    */
   public ClientOptions withTimeout(Duration timeout) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
+  }
+
+  /**
+   * Names the area for new objects that have no neighbour, for copies and imports, and for all that
+   * offline edits create. Without it, such an object goes to the area that its transaction changes.
+   */
+  public ClientOptions withArea(String area) {
+    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   public ClientOptions withRehearsal(boolean rehearsal) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   public ClientOptions withCredentials(@Nullable Path credentials) {
     return new ClientOptions(
-        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 }

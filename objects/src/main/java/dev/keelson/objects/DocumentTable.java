@@ -1,4 +1,5 @@
 package dev.keelson.objects;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.NoSuchObjectException;
@@ -237,7 +238,7 @@ public final class DocumentTable {
   /** Like {@link Table#create}, near another object if one is given. */
   public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
     definition(tx);
-    return Documents.create(tx, Marks.with(Documents.encode(value), id), near);
+    return Documents.create(tx, Marks.with(Documents.encode(value), id), near == null ? AreaChoice.anywhereBeside(id) : near.id());
   }
 
   /** See {@link Table#add}. */

@@ -83,14 +83,14 @@ public final class Documents {
 
   /** Like {@link ObjectTransaction#create}, near another object if one is given. */
   public static Ref<Document> create(ObjectTransaction tx, Document value, @Nullable Handle near) {
-    return create(tx, encode(value), near);
+    return create(tx, encode(value), near == null ? 0 : near.id());
   }
 
-  static Ref<Document> create(ObjectTransaction tx, byte[] value, @Nullable Handle near) {
+  static Ref<Document> create(ObjectTransaction tx, byte[] value, long near) {
     return tx.create(
         ANY,
         value,
-        bytes -> near == null ? tx.creator().create(bytes) : tx.creator().create(bytes, near.id()));
+        bytes -> tx.creator().create(bytes, near));
   }
 
   /**

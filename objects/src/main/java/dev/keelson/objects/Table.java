@@ -1,4 +1,5 @@
 package dev.keelson.objects;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.internal.index.Entries;
@@ -79,7 +80,7 @@ public final class Table<T> implements Handle {
    */
   public Ref<T> create(ObjectTransaction tx, T value) {
     checkTakesMembers(tx);
-    return tx.create(members, Marks.with(members.encode(value), id), tx.creator()::create);
+    return tx.create(members, Marks.with(members.encode(value), id), bytes -> tx.creator().create(bytes, AreaChoice.anywhereBeside(id)));
   }
 
   /** The same, on the page of {@code near} if there is room. */

@@ -16,7 +16,7 @@ public record CommitRecord(
    * What a restricted client gets in place of the message, if the commit also changed objects that
    * it may not read. If it changed only such objects, the author is empty too.
    */
-  public static final String PARTLY_HIDDEN = "(It also changed objects outside your areas.)";
+  public static final String PARTLY_HIDDEN = "(It changed objects outside your areas.)";
 
   public static final Codec<CommitRecord> CODEC = Codec.of(CommitRecord.class);
 }

@@ -15,7 +15,7 @@ public final class Rights {
   /** As an area's name, this stands for the shards that are in none. */
   public static final String NO_AREA = "";
 
-  /** Those of a client with no group, in a database with no areas. */
+  /** Those of a client that has not been told any. */
   public static final Rights FULL = new Rights("", Areas.NONE);
 
   private final String group;

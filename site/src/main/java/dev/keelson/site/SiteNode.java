@@ -56,6 +56,7 @@ public final class SiteNode implements Session.Participant {
   private @Nullable String refusal;
   private boolean hasWarned;
   private long ticks;
+private int erasuresSeen;
 
   /**
    * Makes one that has not connected yet.
@@ -138,8 +139,8 @@ public final class SiteNode implements Session.Participant {
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
     store.setTakeOvers(session.takeOvers());
     Rights rights = opened.rights();
-    if (rights.isRestricted() && ((history.rights().isRestricted() && !rights.readsAllOf(history.rights())) || store.containsAny(page -> !rights.mayRead(page))) ) {
-      LOG.warn("Its group has lost a right to read, so the cache is erased");
+    if (opened.erasures() != erasuresSeen || (rights.isRestricted() && store.containsAny(page -> !rights.mayRead(page)))) {
+      LOG.warn("Its group has lost a right to read, so the cache is erased"); erasuresSeen = opened.erasures();
       history = opened;
       erase(place);
     } else if (!opened.equals(history) && opened.followsTakeOver()) {

@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.client.AccessDeniedException;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
@@ -57,7 +58,7 @@ public final class Backup {
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, Section.Part.WHOLE);
-        Preamble begun = writer.resume();
+        checkSeesAll(admin); Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null && backup.continues(begun, ledger)) {
           long commit = begun.header().commitNumber();
@@ -111,7 +112,7 @@ public final class Backup {
       try (Snapshot snapshot = admin.database().history().asOf(commit);
           BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, part);
-        Preamble begun = writer.resume();
+        checkSeesAll(admin); Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null
             && begun.header().commitNumber() == commit
@@ -121,6 +122,12 @@ public final class Backup {
         }
         return backup.start(snapshot);
       }
+    }
+  }
+
+  private static void checkSeesAll(AdminClient admin) {
+    if (admin.describe().scope().rights().isRestricted()) {
+      throw new AccessDeniedException("A group may not take a backup. It can export its areas");
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.keelson.cli.transfer;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -174,7 +175,7 @@ public final class ImportJournal {
         database.write(
             tx -> {
               ReservedRoots.allowIn(tx);
-              tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode()));
+              tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode(), AreaChoice.OUTSIDE));
             });
     for (int from = 0; from < pages.size(); from += BATCHES_PER_LIST) {
       ObjectNode list = JsonNodeFactory.instance.objectNode();
@@ -264,7 +265,7 @@ public final class ImportJournal {
               }
               stored.set(head.fields.path("stored").asInt());
               deleteToken(tx, head);
-              token = tx.createApart(new byte[0]);
+              token = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               head.fields.put("run", run).set("token", Document.reference(token));
               put(tx, head);
             });

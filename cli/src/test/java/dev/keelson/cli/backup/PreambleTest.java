@@ -1,4 +1,5 @@
 package dev.keelson.cli.backup;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Areas;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +30,7 @@ class PreambleTest {
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
         Section.Part.WHOLE,
-        Section.Past.UNKNOWN);
+        Section.Past.UNKNOWN, Areas.NONE);
   }
 
   private static Described withEpochs(Epoch... epochs) {
@@ -46,6 +47,6 @@ class PreambleTest {
         List.of(epochs),
         false,
         List.of(),
-        List.of());
+        List.of(), Reply.Scope.FULL);
   }
 }

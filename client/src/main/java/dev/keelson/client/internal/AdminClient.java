@@ -196,7 +196,7 @@ public final class AdminClient implements Admin {
 
   @Override
   public long allocate(int pages) {
-    Reply.Allocated allocated = call(new Request.Admin.Allocate(pages), Reply.Allocated.class);
+    Reply.Allocated allocated = call(new Request.Admin.Allocate(pages, client.transactions.homeArea(client.cache())), Reply.Allocated.class);
     if (allocated.pages() < pages) {
       throw new LimitExceededException(
           "At most " + allocated.pages() + " pages can be allocated at once, not " + pages);

@@ -1,4 +1,6 @@
 package dev.keelson.client.internal;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
@@ -148,7 +150,7 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    CommitRecord record = new CommitLogReader(reads).record(commit);
+    CommitRecord record = wholeRecord(reads, commit);
     Function<Tx, Boolean> undo =
         UndoPlan.of(
             commit,
@@ -168,7 +170,7 @@ final class ClientHistory implements History {
     long objects = 0;
     long bytes = 0;
     for (long commit : commits.reversed()) {
-      CommitRecord record = new CommitLogReader(reads).record(commit);
+      CommitRecord record = wholeRecord(reads, commit);
       Map<Long, Change> whole = new HashMap<>();
       List<Change> changes = new ArrayList<>();
       for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
@@ -227,6 +229,17 @@ final class ClientHistory implements History {
     forEachChange(reads, commit, ids, keeper, keep);
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return ChangeList.inOrder(changes);
+  }
+
+  /** Undoing only the part that a group can see would leave a state that nobody made. */
+  private static CommitRecord wholeRecord(PastReads reads, long commit) {
+    CommitRecord record = new CommitLogReader(reads).record(commit);
+    Rights rights = reads.cache().rights();
+    if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
+      throw new AccessDeniedException(
+          "Commit %d changed objects outside the areas of the group %s".formatted(commit, rights.group()));
+    }
+    return record;
   }
 
   private static long[] changedBy(CommitRecord record) {

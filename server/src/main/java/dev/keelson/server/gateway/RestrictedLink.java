@@ -1,4 +1,5 @@
 package dev.keelson.server.gateway;
+import java.util.stream.IntStream;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Areas.Right;
@@ -107,7 +108,8 @@ final class RestrictedLink implements ClientLink {
   }
 
   /** An editing session needs to know which history it is in. */
-  private static Reply shownOf(Reply.Described all) {
+  private Reply shownOf(Reply.Described all) {
+    List<Long> nextPages = IntStream.range(0, all.nextPages().size()).mapToObj(shard -> mayRead(Ids.firstOf(shard)) ? all.nextPages().get(shard) : 0L).toList();
     return new Reply.Described(
         all.identity(),
         all.restoring(),
@@ -115,8 +117,7 @@ final class RestrictedLink implements ClientLink {
         all.source(),
         all.restoredAt(),
         all.nodes(),
-        all.gateways(),
-        List.of(),
+        all.gateways(), nextPages,
         List.of(),
         all.epochs(),
         false,

@@ -34,7 +34,10 @@ public final class ImportCommand extends Subcommand {
   @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
   private boolean replaceRoots;
 
-  @Mixin private TransferOptions transfer;
+  @Option(names = "--area", description = "Put the objects in this area. Default: in none.")
+private String area = "";
+
+@Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -64,7 +67,7 @@ public final class ImportCommand extends Subcommand {
   }
 
   private ClientOptions options() {
-    return connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES);
+    return connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES).withArea(area);
   }
 
   private InputStream gunzip(InputStream input) throws IOException {

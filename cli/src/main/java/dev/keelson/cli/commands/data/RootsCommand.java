@@ -1,4 +1,7 @@
 package dev.keelson.cli.commands.data;
+import dev.keelson.client.internal.Client;
+import dev.keelson.protocol.Ids;
+import java.util.function.LongPredicate;
 
 import static dev.keelson.cli.console.Printable.printable;
 
@@ -33,25 +36,26 @@ public final class RootsCommand extends Subcommand {
           }
         }
       } else {
-        database.read(RootsCommand::table).forEach(out()::println);
+        database.read(view -> table(view, database)).forEach(out()::println);
       }
     }
     return 0;
   }
 
-  private static List<String> table(View view) {
+  private static List<String> table(View view, Database database) {
+LongPredicate isReadable = id -> ((Client) database).session.cache().rights().mayRead(Ids.page(id));
     Map<String, Long> roots = view.roots();
     if (roots.isEmpty()) {
       return List.of("The database has no roots.");
     }
-    view.prefetch(roots.values().stream().mapToLong(Long::longValue).toArray());
+    view.prefetch(roots.values().stream().mapToLong(Long::longValue).filter(isReadable).toArray());
     int width = roots.keySet().stream().mapToInt(String::length).reduce(4, Math::max);
     String row = "%-" + width + "s  %16s  %s";
     List<String> lines = new ArrayList<>();
     lines.add(row.formatted("root", "id", "type"));
     roots.forEach(
         (name, id) ->
-            lines.add(printable(row.formatted(name, id, ObjectNames.typeOf(view.get(id))))));
+            lines.add(printable(row.formatted(name, id, isReadable.test(id) ? ObjectNames.typeOf(view.get(id)) : "(outside your areas)"))));
     return lines;
   }
 }

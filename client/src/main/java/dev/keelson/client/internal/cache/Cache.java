@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.cache;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
@@ -103,6 +104,11 @@ public final class Cache {
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
 
+  private volatile Rights rights = Rights.FULL;
+
+  /** How often pages have been erased because a right was taken away. */
+  private volatile int erasures;
+
   public Cache(long budgetBytes) {
     this(budgetBytes, ValueFormat.OPAQUE, () -> false);
   }
@@ -174,6 +180,30 @@ public final class Cache {
   /** Whether it replaced a cache whose history it shares up to a take-over. */
   public boolean followsTakeOver() {
     return sharedThrough != Long.MAX_VALUE;
+  }
+
+  /** As the cluster last told them. Needs no lock. */
+  public Rights rights() {
+    return rights;
+  }
+
+  /** Erases the pages that these do not allow. None of those may be tracked. */
+  public void setRights(Rights later) {
+    if (later.isRestricted()) {
+      List<Page> forbidden = pages.all().stream().filter(page -> !later.mayRead(page.id)).toList();
+      forbidden.forEach(store::drop);
+      if (unloaded.removeIf(page -> !later.mayRead(page))
+          || !forbidden.isEmpty()
+          || (rights.isRestricted() && !later.readsAllOf(rights))) {
+        erasures = erasures + 1;
+      }
+    }
+    rights = later;
+  }
+
+  /** When this rises, a cache file must be written anew. Needs no lock. */
+  public int erasures() {
+    return erasures;
   }
 
   public long identity() {

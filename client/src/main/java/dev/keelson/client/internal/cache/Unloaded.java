@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.cache;
+import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Ids;
 import java.util.function.Consumer;
@@ -44,6 +45,15 @@ public final class Unloaded {
 
   public boolean contains(long page) {
     return pages.maskOf(page) != 0;
+  }
+
+  /** Gives up these pages, and tells whether there were any. */
+  boolean removeIf(LongPredicate test) {
+    long[] found = IntStream.range(0, pages.pageCount()).mapToLong(pages::page).filter(test).toArray();
+    for (long page : found) {
+      pages.remove(Ids.of(page, 0));
+    }
+    return found.length > 0;
   }
 
   /** Tells whether the page was still to be loaded. */

@@ -91,6 +91,7 @@ public final class CacheFile implements Session.Participant {
   private int rounds;
   private int roundsSinceSave;
   private int clearingsSeen;
+private int erasuresSeen;
 
   /** The last of the client's own commits that a synced save covers. */
   private volatile long savedEarliestView;
@@ -448,7 +449,7 @@ public final class CacheFile implements Session.Participant {
       }
       try {
         roundsSinceSave++;
-        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing;
+        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing || erasuresSeen != session.cache().erasures();
         tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
         oldestToSave = session.cache().through();
@@ -490,8 +491,7 @@ public final class CacheFile implements Session.Participant {
   }
 
   private void save(Occasion occasion) throws IOException {
-    Cache cache = session.cache();
-    log.reopen();
+    Cache cache = session.cache(); int erasures = cache.erasures(); log.reopen();
     if (cache != saving) {
       startAfresh(cache);
     }
@@ -511,6 +511,9 @@ public final class CacheFile implements Session.Participant {
     }
     if (occasion == Occasion.OWN_WORK) {
       log.sync();
+    } else if (wasLastSaveComplete && erasuresSeen != erasures) {
+      log.compact(); // Pages that may no longer be read must not stay as garbage.
+      erasuresSeen = erasures;
     } else if (wasLastSaveComplete) {
       compactIfDue();
     }

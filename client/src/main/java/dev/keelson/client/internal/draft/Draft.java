@@ -259,8 +259,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
       shared.bodies.run(
           this,
           () -> {
-            body.accept(this);
-            return true;
+            body.accept(this); checkAreas(); return true;
           });
     } catch (Throwable e) {
       // Only a nested read that the draft could not follow leaves it unconfirmed.
@@ -371,12 +370,12 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
 
   @Override
   public long create(byte[] value, long near) {
-    return place(null, value, () -> super.create(value, near));
+    return place(null, value, near, () -> super.create(value, near));
   }
 
   @Override
-  public long createApart(byte[] value) {
-    return place(null, value, () -> super.createApart(value));
+  public long createApart(byte[] value, long near) {
+    return place(null, value, near, () -> super.createApart(value, near));
   }
 
   @Override
@@ -390,12 +389,17 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
 
       @Override
       public long create(byte[] value, long near) {
-        return place(key, value, () -> Draft.super.create(value, near));
+        return place(key, value, near, () -> Draft.super.create(value, near));
       }
 
       @Override
       public long createApart(byte[] value) {
-        return place(key, value, () -> Draft.super.createApart(value));
+        return createApart(value, 0);
+}
+
+@Override
+public long createApart(byte[] value, long near) {
+return place(key, value, near, () -> Draft.super.createApart(value, near));
       }
     };
   }
@@ -431,7 +435,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     return hasUnkeyed;
   }
 
-  private long place(@Nullable Object key, byte[] value, LongSupplier fresh) {
+  private long place(@Nullable Object key, byte[] value, long near, LongSupplier fresh) {
     long outer = viewLock.acquire();
     try {
       if (key != null && keyed.containsKey(key)) {
@@ -442,7 +446,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
       long id = key == null ? 0 : host.formerId(key);
       if (cached != null) {
         id = host.spareId();
-        createAtSpare(id, value);
+        areas().onSpareId(id, near); createAtSpare(id, value);
       } else if (id == 0) {
         id = fresh.getAsLong();
       } else {

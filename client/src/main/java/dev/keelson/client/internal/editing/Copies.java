@@ -111,7 +111,7 @@ final class Copies {
               .formatted(taken.getFirst().edit().label()));
     }
     Renumbering moves =
-        Renumbering.ofUncommitted(moved, SpareIds.fromCluster(state.shared, state.log.cache));
+        Renumbering.ofUncommitted(moved, SpareIds.inSameArea(state.shared, state.log.cache));
     EditLog next = new EditLog(state.log.cache);
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     Set<Long> unverified = new HashSet<>();

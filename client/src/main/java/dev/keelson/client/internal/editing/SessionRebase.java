@@ -56,16 +56,12 @@ final class SessionRebase {
     Lineage lineage = skipLostPages();
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     catchUp();
-    Function<RecordedEdit, Long> seals =
-        shared
-            .runner
+    Function<RecordedEdit, Long> seals = present.rights().isRestricted() ? Seals.keep(old, lineage::hasPageOf) : shared.runner
             .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
             .value();
     // A save by release 0.5.0 leaves no record in a backup.
     return revise(
-        lineage,
-        unusedIds,
-        edit -> isRestored && edit.evidence.run() == 0,
+        lineage, edit -> isRestored && edit.evidence.run() == 0,
         (edit, isUnverified) -> seals.apply(edit));
   }
 
@@ -75,9 +71,7 @@ final class SessionRebase {
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     // Only the clash needs a seal. No save writes it.
     return revise(
-        lineage,
-        unusedIds,
-        edit -> false,
+        lineage, edit -> false,
         (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
   }
 
@@ -122,7 +116,6 @@ final class SessionRebase {
    */
   private EditLog revise(
       Lineage lineage,
-      LongSupplier unusedIds,
       Predicate<RecordedEdit> mayBeSaved,
       BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
@@ -132,7 +125,7 @@ final class SessionRebase {
                 .filter(id -> !lineage.hasPageOf(id))
                 .toArray());
     formerIds.addAll(moved);
-    Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
+    Renumbering moves = Renumbering.ofUncommitted(moved, SpareIds.inSameArea(shared, present));
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     boolean mayHoldMovedId = false;
     catchUp();

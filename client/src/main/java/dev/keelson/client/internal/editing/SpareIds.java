@@ -1,4 +1,7 @@
 package dev.keelson.client.internal.editing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
@@ -21,7 +24,17 @@ final class SpareIds {
 
   /** Other unused ids, from pages that it asks the cluster for. */
   static LongSupplier fromCluster(Transactions shared, Cache cache) {
-    return LongStream.generate(() -> Ids.of(shared.takeEmptyPage(cache), 0))
+    return idsOn(() -> shared.takeEmptyPage(cache));
+  }
+
+  /** The same, each in the area of the id that it replaces. */
+  static LongUnaryOperator inSameArea(Transactions shared, Cache cache) {
+    Map<String, LongSupplier> byArea = new HashMap<>();
+    return id -> byArea.computeIfAbsent(cache.rights().areaOf(Ids.shard(id)), area -> idsOn(() -> shared.takeEmptyPageBeside(cache, id))).getAsLong();
+  }
+
+  private static LongSupplier idsOn(LongSupplier pages) {
+    return LongStream.generate(() -> Ids.of(pages.getAsLong(), 0))
             .flatMap(first -> LongStream.range(first, first + Ids.SLOTS))
             .iterator()
         ::nextLong;

@@ -122,7 +122,7 @@ public final class StoredSums {
 
   private List<Long> createParts(long id) {
     byte[] zero = form.encode(new SumObject(0, id, List.of(), List.of()));
-    List<Long> parts = new ArrayList<>(List.of(transaction().createApart(zero)));
+    List<Long> parts = new ArrayList<>(List.of(transaction().createApart(zero, id)));
     while (parts.size() < PARTS) {
       parts.add(transaction().create(zero, parts.getLast()));
     }

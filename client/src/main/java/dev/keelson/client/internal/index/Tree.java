@@ -225,7 +225,7 @@ public final class Tree implements Entries {
 
   /** Takes an id on a page of its own, for a node that is about to be put. */
   long createApart() {
-    return transaction().createApart(NO_BYTES);
+    return transaction().createApart(NO_BYTES, root());
   }
 
   /** Stores the piece of a split node that has this position. */
@@ -233,7 +233,7 @@ public final class Tree implements Entries {
     byte[] value = form.encode(node, root());
     long id =
         position % form.nodesAPage() == 0
-            ? transaction().createApart(value)
+            ? transaction().createApart(value, root())
             : transaction().create(value, near);
     written.put(id, node);
     return id;

@@ -158,11 +158,11 @@ final class AnswerApplier {
     boolean isOwn = welcome.identity() == cache.identity();
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
-    Rights rights = welcome.scope().rights();
+    
     if (cache.identity() != 0
-        && (missedTakeOver || hasLostCommits || cache.exceeds(rights) || !(isOwn && welcome.trusted()))) {
+        && (missedTakeOver || hasLostCommits  || !(isOwn && welcome.trusted()))) {
       cache =
-          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough(), rights); } cache.setRights(rights);
+          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough()); } cache.setRights(welcome.scope().rights());
     if (cache.identity() == 0) {
       cache.moveTo(welcome.identity(), changes.epoch(), changes.through());
     }

@@ -1,4 +1,8 @@
 package dev.keelson.client.internal.table;
+import dev.keelson.client.internal.cache.PageMasks;
+import java.util.OptionalLong;
+import java.util.Optional;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import dev.keelson.client.internal.format.Membership;
 
@@ -97,6 +101,28 @@ public final class Copier {
       }
       return new Copier(job, (Loader) database, name, source, graph).run(start);
     }
+  }
+
+  /** A root that leads to an object. */
+  public record Reference(String root, long object) {}
+
+  /**
+   * Another root that leads into what a copy of this one would take. It may read all objects that
+   * the roots lead to.
+   */
+  public static Optional<Reference> findReferenceInto(View view, String root, Shared shared) {
+    PageMasks copied = new Originals(view, view.root(root).orElseThrow(), shared).objects;
+    Originals others = new Originals(view, 0, new Shared(Set.of(), Set.of()));
+    for (Map.Entry<String, Long> other : view.roots().entrySet()) {
+      if (!other.getKey().equals(root) && !ReservedRoots.contains(other.getKey())) {
+        others.addFrom(other.getValue());
+        OptionalLong found = others.firstMetAmong(copied);
+        if (found.isPresent()) {
+          return Optional.of(new Reference(other.getKey(), found.getAsLong()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Deletes what an unfinished copy has stored, and tells whether there was one. */
@@ -213,7 +239,7 @@ public final class Copier {
             tx -> {
               checkIsFree(tx, name);
               ReservedRoots.allowIn(tx);
-              long id = tx.createApart(new byte[0]);
+              long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
               loader.load(

@@ -72,7 +72,7 @@ public final class Dropper {
     List<Long> moved = new ArrayList<>();
     for (long root : index.roots()) {
       if (tx.get(root) instanceof byte[] node) {
-        moved.add(moved.isEmpty() ? tx.createApart(node) : tx.create(node, moved.getLast()));
+        moved.add(moved.isEmpty() ? tx.createApart(node, root) : tx.create(node, moved.getLast()));
         tx.delete(root);
       }
     }

@@ -216,7 +216,7 @@ public final class IndexBuilder {
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
       tx.put(
           table,
-          TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready())
+          TableDefinition.withEmptyTrees(tx, table, loaded.format(), loaded.ready())
               .withRecords(loaded.records())
               .encode());
       Upkeep.noteTable(tx);
@@ -238,7 +238,7 @@ public final class IndexBuilder {
             .index(spec.untyped())
             .filter(untyped -> !spec.needsTypes())
             .map(untyped -> new StoredIndex(spec, untyped.state(), untyped.roots()))
-            .orElseGet(() -> StoredIndex.create(tx, spec, State.BUILDING));
+            .orElseGet(() -> StoredIndex.create(tx, table, spec, State.BUILDING));
     tx.put(table, definition.without(index).with(index).encode());
     return index;
   }

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.table;
+import java.util.OptionalLong;
 
 import dev.keelson.client.internal.format.Membership;
 
@@ -46,6 +47,11 @@ final class Originals {
   Originals(View view, long start, Copier.Shared shared) {
     this.view = view;
     this.shared = shared;
+    addFrom(start);
+  }
+
+  /** Also takes all that this object leads to. */
+  void addFrom(long start) {
     meet(start);
     for (long[] level = takeLevel(); level.length > 0; level = takeLevel()) {
       for (int from = 0; from < level.length; from += OBJECTS_A_FETCH) {
@@ -56,6 +62,17 @@ final class Originals {
       }
     }
     sharedMembers.forEach(this::checkIsNotCopiedWhole);
+  }
+
+  /** One of these objects that a reference has led to, if any has. */
+  OptionalLong firstMetAmong(PageMasks others) {
+    for (int i = 0; i < others.pageCount(); i++) {
+      long both = others.maskOf(others.page(i)) & met.maskOf(others.page(i));
+      if (both != 0) {
+        return OptionalLong.of(Ids.of(others.page(i), Long.numberOfTrailingZeros(both)));
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private void checkIsNotCopiedWhole(long table, long member) {

@@ -52,15 +52,15 @@ public record TableDefinition(
    * @param roots those of its stripes
    */
   public record StoredIndex(IndexSpec spec, State state, List<Long> roots) {
-    /** Creates the empty trees. */
-    static StoredIndex create(Transaction tx, IndexSpec spec, State state) {
+    /** Creates the empty trees, in the area of a table, or given 0 of a new one. */
+    static StoredIndex create(Transaction tx, long table, IndexSpec spec, State state) {
       StoredForms.Nodes form = TableForms.installed().nodes(Membership.NODE);
       byte[] empty = form.encode(Node.EMPTY, 0);
-      List<Long> roots = new ArrayList<>(List.of(tx.createApart(empty)));
+      List<Long> roots = new ArrayList<>(List.of(tx.createApart(empty, table)));
       while (roots.size() < spec.stripes()) {
         roots.add(
             roots.size() % form.nodesAPage() == 0
-                ? tx.createApart(empty)
+                ? tx.createApart(empty, table)
                 : tx.create(empty, roots.getLast()));
       }
       return new StoredIndex(spec, state, List.copyOf(roots));
@@ -91,9 +91,7 @@ public record TableDefinition(
 
   /** Creates the inner objects of an empty table. {@link #createBy} completes it. */
   public static TableDefinition createParts(Transaction tx, List<IndexSpec> specs) {
-    return withEmptyTrees(
-        tx,
-        TableFormat.TYPED,
+    return withEmptyTrees(tx, 0, TableFormat.TYPED,
         Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
   }
 
@@ -102,15 +100,15 @@ public record TableDefinition(
     return creator.create(encode(), users);
   }
 
-  static TableDefinition withEmptyTrees(Transaction tx, TableFormat format, List<IndexSpec> specs) {
+  static TableDefinition withEmptyTrees(Transaction tx, long table, TableFormat format, List<IndexSpec> specs) {
     return new TableDefinition(
         format,
         specs.stream()
             .map(spec -> spec.storedIn(format))
             .distinct()
-            .map(spec -> StoredIndex.create(tx, spec, State.READY))
+            .map(spec -> StoredIndex.create(tx, table, spec, State.READY))
             .toList(),
-        tx.createApart(TableForms.installed().encodeUsers(List.of())));
+        tx.createApart(TableForms.installed().encodeUsers(List.of()), table));
   }
 
   public static TableDefinition read(View view, long table) {

@@ -1,4 +1,6 @@
 package dev.keelson.client.internal.table;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.internal.index.Tree;
 
@@ -199,10 +201,18 @@ public final class TableHook implements CommitHook, Structures.Holder {
       byte[] before = tx.hasCreated(id) ? null : tx.replacedValue(id);
       byte[] after = write.kind() == Write.Kind.DELETE ? null : write.value();
       if (!isUndo) {
-        upkeep.checkAllowed(id, before, after, tx::hasCreated);
+        upkeep.checkAllowed(id, before, after, tx::hasCreated); checkIsInAreaOf(Membership.tableOf(after), id);
       }
       upkeep.add(id, before, after);
     }
     return upkeep;
+  }
+
+  /** An index holds its members' keys, so whoever reads it must be allowed to read them. */
+  private void checkIsInAreaOf(long table, long member) {
+    Rights rights = tx.cache.rights();
+    if (table != 0 && !rights.areaOf(Ids.shard(table)).equals(rights.areaOf(Ids.shard(member)))) {
+      throw new IllegalArgumentException("Object %d cannot be in Table#%d, which is in another area".formatted(member, table));
+    }
   }
 }

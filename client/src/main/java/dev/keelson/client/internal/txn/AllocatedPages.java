@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The room that a client has for new objects in one history. */
+/** The room that a client has for new objects in one area of one history. */
 final class AllocatedPages {
   private static final int MAX_PAGES_AT_ONCE = 256;
 
@@ -35,7 +35,8 @@ final class AllocatedPages {
 
   private final Session session;
   private final Cache cache;
-  private final long timeoutNanos;
+  private final String area;
+private final long timeoutNanos;
   private final ArrayDeque<Long> empty = new ArrayDeque<>();
 
   /** This client's pages that have room and are not lent out, with the slots given out so far. */
@@ -54,15 +55,13 @@ final class AllocatedPages {
   private long fullBatches;
   private long lastPage;
 
-  AllocatedPages(Session session, Cache cache, long timeoutNanos) {
+  AllocatedPages(Session session, Cache cache, String area, long timeoutNanos) { this.area = area;
     this.session = session;
     this.cache = cache;
     this.timeoutNanos = timeoutNanos;
   }
 
-  boolean isVoid() {
-    return cache.isVoid();
-  }
+  
 
   /**
    * A page that is empty and that nobody else will ever be given.
@@ -89,7 +88,7 @@ final class AllocatedPages {
 
   private synchronized Request.Allocate nextBatch() {
     boolean stays = batchPages == MAX_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
-    var request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
+    var request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages, 0, area);
     batchPages = Math.min(batchPages * 2, MAX_PAGES_AT_ONCE);
     return request;
   }
@@ -143,7 +142,7 @@ final class AllocatedPages {
             && session.platform.nanoTime() - at < TRUSTED_NANOS)) {
       return true;
     }
-    Request.Allocate oneMore = new Request.Allocate(Ids.of(page, 0), 1);
+    Request.Allocate oneMore = new Request.Allocate(Ids.of(page, 0), 1, 0, area);
     if (session.roundTrips.isDistant()) {
       offeredAt.put(shard, session.platform.nanoTime());
       allocateLater(oneMore, given -> keepIfOffered(shard, given));

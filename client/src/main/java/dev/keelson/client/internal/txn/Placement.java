@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
  * overflow page, which later objects near that page share.
  */
 final class Placement {
-  /** The home of objects that are created near nothing. No object lies in it. */
+  /** In each area, the home of objects that are created near nothing. No object lies in it. */
   private static final long NO_HOME = 0;
 
+  private record Home(AllocatedPages space, long page) {}
+
   private static final class Target {
-    final long page;
+    final AllocatedPages space;
+final long page;
     final boolean wasEmpty;
     long takenSlots;
     long bytes;
 
-    Target(long page, boolean wasEmpty) {
+    Target(AllocatedPages space, long page, boolean wasEmpty) { this.space = space;
       this.page = page;
       this.wasEmpty = wasEmpty;
     }
@@ -36,13 +39,10 @@ final class Placement {
   }
 
   private final Tx tx;
-  private final AllocatedPages space;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
-  private final Map<Long, Target> overflow = new LinkedHashMap<>();
+  private final Map<Home, Target> overflow = new LinkedHashMap<>();
 
-  Placement(Tx tx, AllocatedPages space) {
-    this.tx = tx;
-    this.space = space;
+  Placement(Tx tx) { this.tx = tx;
   }
 
   boolean wasEmpty(long page) {
@@ -50,21 +50,21 @@ final class Placement {
     return target != null && target.wasEmpty;
   }
 
-  long apart(int length) {
-    return claim(openEmptyPage(), shipped(length));
+  long apart(long neighbour, int length) { return claim(openEmptyPage(spaceNear(neighbour)), shipped(length));
   }
 
   /** An id close to another, which need not be an object's. */
   long near(long neighbour, int length) {
     int bytes = shipped(length);
-    long home = BaseView.isObject(neighbour) ? Ids.page(neighbour) : NO_HOME;
-    long id = claim(borrow(home), bytes);
+    AllocatedPages space = spaceNear(neighbour);
+    Home home = new Home(space, BaseView.isObject(neighbour) ? Ids.page(neighbour) : NO_HOME);
+    long id = claim(borrow(space, home.page), bytes);
     if (id == 0) {
       id = claim(overflow.get(home), bytes);
     }
     while (id == 0) {
-      Long page = space.takeOverflow(home);
-      Target target = page == null ? openEmptyPage() : borrow(page);
+      Long page = space.takeOverflow(home.page);
+      Target target = page == null ? openEmptyPage(space) : borrow(space, page);
       if (target != null) {
         overflow.put(home, target);
         id = claim(target, bytes);
@@ -76,11 +76,11 @@ final class Placement {
   /** Returns the pages that have room left. */
   void end(boolean committed) {
     targets.values().removeIf(target -> !target.fits(1) || (target.wasEmpty && !committed));
-    targets.values().forEach(target -> space.giveBack(target.page, target.takenSlots));
+    targets.values().forEach(target -> target.space.giveBack(target.page, target.takenSlots));
     overflow.forEach(
         (home, target) -> {
           if (targets.containsKey(target.page)) {
-            space.offerOverflow(home, target.page);
+            home.space.offerOverflow(home.page, target.page);
           }
         });
   }
@@ -90,21 +90,24 @@ final class Placement {
     return length > Limits.SMALL_OBJECT_BYTES ? 0 : Math.max(0, length);
   }
 
-  private Target openEmptyPage() {
-    Target target = new Target(tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
+  private AllocatedPages spaceNear(long neighbour) {
+return tx.shared.spaceIn(tx.cache, tx.areas().areaNear(neighbour));
+}
+
+private Target openEmptyPage(AllocatedPages space) { Target target = new Target(space, tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
     targets.put(target.page, target);
     return target;
   }
 
   /** The page, if it is this client's and no other transaction is creating in it. */
-  private @Nullable Target borrow(long page) {
+  private @Nullable Target borrow(AllocatedPages space, long page) {
     Target target = targets.get(page);
     Long takenSlots =
         target == null && page != NO_HOME
             ? tx.<@Nullable Long>waitingFor(() -> space.borrow(page, tx.isInRound()))
             : null;
     if (takenSlots != null) {
-      target = new Target(page, false);
+      target = new Target(space, page, false);
       target.takenSlots = takenSlots;
       tx.session.runInOrder(() -> tx.cache.granularity.expectWhole(page));
       for (int slot = 0; slot < Ids.SLOTS; slot++) {

@@ -1,4 +1,8 @@
 package dev.keelson.client.internal.txn;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
+import java.util.HashMap;
+import java.util.Map;
 
 import java.util.function.Function;
 
@@ -29,10 +33,16 @@ public final class Transactions {
   public final Runner runner;
   public final SavePace savePace = new SavePace();
   private final long timeoutNanos;
-  private @Nullable AllocatedPages space;
+  /** The area that the program has named for new objects, or empty. */
+  final String area;
+
+  /** By area, the room in {@link #spacesOf}. */
+  private final Map<String, AllocatedPages> spaces = new HashMap<>();
+
+  private @Nullable Cache spacesOf;
 
   public Transactions(
-      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, Function<Tx, CommitHook> hooks, long timeoutNanos) {
+      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, Function<Tx, CommitHook> hooks, String area, long timeoutNanos) { this.area = area;
     this.hooks = hooks;
     this.guard = guard;
     this.session = session;
@@ -52,22 +62,28 @@ public final class Transactions {
 
   /** A page that is empty and that nobody else will ever be given. */
   public long takeEmptyPage(Cache cache) {
-    return spaceIn(cache).takeEmptyPage(false);
+    return spaceIn(cache, homeArea(cache)).takeEmptyPage(false);
   }
 
-  /** The same if the client has one at hand, and otherwise 0. */
+  /** The same, in the area of an object. */
+  public long takeEmptyPageBeside(Cache cache, long id) {
+    return spaceIn(cache, cache.rights().areaOf(Ids.shard(id))).takeEmptyPage(false);
+  }
+
+  /** One in the home area if the client has it at hand, and otherwise 0. */
   public long pollEmptyPage(Cache cache) {
-    return Objects.requireNonNullElse(spaceIn(cache).pollEmpty(), 0L);
+    return Objects.requireNonNullElse(spaceIn(cache, homeArea(cache)).pollEmpty(), 0L);
   }
 
   /** Up to so many such pages, in a row. */
   public Reply.Allocated allocate(Cache cache, int pages) {
-    return spaceIn(cache).allocate(new Request.Allocate(0, pages));
+    return spaceIn(cache, homeArea(cache)).allocate(new Request.Allocate(0, pages, 0, homeArea(cache)));
   }
 
   /** Takes one such page, on this object's shard if that has room. */
   public void allocateNear(Cache cache, long id) {
-    spaceIn(cache).allocate(new Request.Allocate(id, 1));
+    String its = cache.rights().areaOf(Ids.shard(id));
+spaceIn(cache, its).allocate(new Request.Allocate(id, 1, 0, its));
   }
 
   /** How long a commit usually takes to be answered. */
@@ -86,12 +102,21 @@ public final class Transactions {
     return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant(), true);
   }
 
-  synchronized AllocatedPages spaceIn(Cache cache) {
+  /** The area of what the client creates for its own use, or with nothing else to go by. */
+  public String homeArea(Cache cache) {
+    return area.isEmpty() && cache.rights().isRestricted()
+        ? cache.rights().writableAreas().stream().findFirst().orElse(Rights.NO_AREA)
+        : area;
+  }
+
+  synchronized AllocatedPages spaceIn(Cache cache, String inArea) {
     if (cache.isVoid()) {
       throw new DatabaseReplacedException();
-    } else if (space == null || space.isVoid()) {
-      space = new AllocatedPages(session, cache, timeoutNanos);
+    } else if (!cache.equals(spacesOf)) {
+      spaces.clear();
+      spacesOf = cache;
     }
-    return space;
+    return spaces.computeIfAbsent(
+        inArea, name -> new AllocatedPages(session, cache, name, timeoutNanos));
   }
 }

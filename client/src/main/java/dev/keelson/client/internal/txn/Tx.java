@@ -69,7 +69,7 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   final ReadSet readSet;
   final DeferredReads deferred = new DeferredReads();
 
-  private final Transactions shared;
+  final Transactions shared;
   private final TxLock lock = new TxLock(viewLock);
   private final PartialReads partialReads = new PartialReads(this, lock, writes);
   private final CommittedValues committed = new Committed();
@@ -82,6 +82,7 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   private long refreshedNanos;
   private @Nullable Reserver reserver;
   private @Nullable Placement placement;
+private @Nullable AreaChoice areas;
   private @Nullable Contention contention;
   private NodeStatus.@Nullable Releases releases;
   String message = "";
@@ -256,16 +257,21 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          return writer.create(placement().near(near, value.length), value);
+          long id = writer.create(placement().near(near, value.length), value); areas().onCreated(id, near); return id;
         });
   }
 
   @Override
   public long createApart(byte[] value) {
+return createApart(value, 0);
+}
+
+@Override
+public long createApart(byte[] value, long near) {
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          return writer.create(placement().apart(value.length), value);
+          long id = writer.create(placement().apart(near, value.length), value); areas().onCreated(id, near); return id;
         });
   }
 
@@ -358,7 +364,7 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
     try {
       checkOpen();
       try {
-        boolean isUnfinished = hook.hasWork(); // It may have to read.
+        checkAreas(); boolean isUnfinished = hook.hasWork(); // It may have to read.
         endBy(fetcher.newDeadline());
         if (isUnfinished) {
           return commitWith(hook.takeLateWrites());
@@ -900,9 +906,23 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   private Placement placement() {
     checkOpen();
     if (placement == null) {
-      placement = new Placement(this, shared.spaceIn(cache));
+      placement = new Placement(this);
     }
     return placement;
+  }
+
+  protected final AreaChoice areas() {
+    if (areas == null) {
+      areas = new AreaChoice(this);
+    }
+    return areas;
+  }
+
+  /** Follows the body. See {@link AreaChoice#check}. */
+  protected final void checkAreas() {
+    if (areas != null) {
+      lock.run(areas::check);
+    }
   }
 
   private void end(boolean committed) {

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.view;
+import dev.keelson.protocol.Ids;
 
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -39,7 +40,7 @@ final class Subgraph {
           return;
         } else if (left > 0 && object.length >= 0) {
           for (long id : references.apply(object.copyOfValue())) {
-            if (BaseView.isObject(id) && !seen.contains(id)) {
+            if (BaseView.isObject(id) && !seen.contains(id) && view.cache.rights().mayRead(Ids.page(id))) {
               seen.add(id);
               next.add(id);
             }

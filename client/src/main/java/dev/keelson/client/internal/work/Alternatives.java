@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.work;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import dev.keelson.client.Alternative;
 import dev.keelson.client.InDoubtException;
@@ -209,7 +210,7 @@ public final class Alternatives {
 
   /** Creates an object where {@link WriteGuard} suspects one without having its value. */
   public long createAlone(Tx tx, byte[] value) {
-    long id = Ids.of(shared.takeEmptyPage(cache), WriteGuard.SLOT_OF_LARGE_VALUES);
+    long id = Ids.of(shared.takeEmptyPageBeside(cache, AreaChoice.OUTSIDE), WriteGuard.SLOT_OF_LARGE_VALUES);
     tx.createAt(id, value);
     return id;
   }

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.work;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
@@ -28,6 +29,8 @@ public final class SparePages {
   /** Null without a cache file, since no later run can then start offline. */
   private final @Nullable SparePagesFile file;
 
+private final @Nullable AreasFile areas;
+
   /** Null until the file has been read, or pages have been fetched. */
   private @Nullable Range range;
 
@@ -36,7 +39,7 @@ public final class SparePages {
 
   public SparePages(Transactions shared, @Nullable Path cacheFile) {
     this.shared = shared;
-    file = cacheFile == null ? null : new SparePagesFile(cacheFile);
+    file = cacheFile == null ? null : new SparePagesFile(cacheFile); areas = cacheFile == null ? null : new AreasFile(cacheFile);
   }
 
   /** Also true of an earlier run's pages, which a clone of the disk may have too. */
@@ -51,8 +54,7 @@ public final class SparePages {
 
   /** A page, or 0. The file says first that it is used, so that no later run takes it again. */
   public long take(Cache cache) {
-    long database = identityOf(cache);
-    synchronized (this) {
+    long database = identityOf(cache); recallAreas(cache); synchronized (this) {
       try {
         range = range != null ? range : file == null ? Range.NONE : file.read();
         long page = range.next;
@@ -77,11 +79,21 @@ public final class SparePages {
     range = fetched;
     fetchedIn = cache;
     try {
-      if (file != null) {
-        file.write(fetched);
+      if (file != null && areas != null) { areas.write(cache.rights()); file.write(fetched);
       }
     } catch (IOException e) {
       LOG.log(Level.WARNING, cannotKeep(), e); // Edits need none while the client is online.
+    }
+  }
+
+  private void recallAreas(Cache cache) {
+    try {
+      if (areas != null && cache.rights().equals(Rights.FULL)) {
+        Rights known = areas.read();
+        shared.session.runInOrder(() -> cache.setRights(cache.rights().equals(Rights.FULL) ? known : cache.rights()));
+      }
+    } catch (IOException e) {
+      throw new KeelsonException(cannotKeep() + ": " + e + ". This edit was not made.", e);
     }
   }
 

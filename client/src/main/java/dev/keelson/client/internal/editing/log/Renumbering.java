@@ -37,9 +37,9 @@ public final class Renumbering {
   }
 
   /** For some objects that this database has never had. */
-  public static Renumbering ofUncommitted(ObjectSet moved, LongSupplier unusedIds) {
+  public static Renumbering ofUncommitted(ObjectSet moved, LongUnaryOperator unusedIds) {
     Map<Long, Long> ids = new HashMap<>();
-    moved.forEach(id -> ids.put(id, unusedIds.getAsLong()));
+    moved.forEach(id -> ids.put(id, unusedIds.applyAsLong(id)));
     return new Renumbering(id -> ids.getOrDefault(id, id), false);
   }
 

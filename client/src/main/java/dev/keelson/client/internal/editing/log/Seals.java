@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.editing.log;
+import dev.keelson.client.AccessDeniedException;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
@@ -70,6 +71,16 @@ public final class Seals {
         .mapToLong(seal -> keysIn(view, seal).test(saving.page()) ? view.version(seal) : 0)
         .min()
         .orElse(0);
+  }
+
+  /** For a group, which cannot write the directory of {@link #adopt}: all copies keep their seals. */
+  public static Function<RecordedEdit, Long> keep(EditLog log, LongPredicate isUsable) {
+    if (!log.edits().stream().allMatch(edit -> isUsable.test(edit.evidence.seal()))) {
+      throw new AccessDeniedException(
+          "These edits were made in an area that the group cannot read, or that the database has"
+              + " lost. They are kept, and a writer with no group can open their file");
+    }
+    return edit -> edit.evidence.seal();
   }
 
   /**

@@ -1,0 +1,159 @@
+package dev.keelson.client.internal.txn;
+import dev.keelson.client.UnavailableException;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the area of each new object of one transaction: its neighbour's, or else the one that the
+ * client has named, or else the one that the transaction changes.
+ *
+ * <p>That last is known only when the body ends, and an id is needed at once. So the choice is
+ * provisional, and {@link #check} refuses a wrong one.
+ */
+public final class AreaChoice {
+  /** As a neighbour, this puts an object outside all areas. */
+  public static final long OUTSIDE = Ids.of(Ids.ROOT_PAGE, 0);
+
+  /** New objects have ids of the wrong area. An update runs again with the right one. */
+  @SuppressWarnings("serial")
+  static final class MisplacedException extends KeelsonException {
+    final String area;
+
+    MisplacedException(String area) {
+      super(
+          "Nothing was written. A new object was given an id before it was clear that it belongs "
+              + (area.isEmpty() ? "outside all areas" : "in the area " + area)
+              + ADVICE);
+      this.area = area;
+    }
+  }
+
+  private static final String ADVICE =
+      ". Create it near an object of its area, or name the area with ClientOptions.withArea.";
+
+  private final Tx tx;
+
+  /** The objects that are placed provisionally. */
+  private final PageMasks unsure = new PageMasks();
+
+  /** Their area, once one is chosen. */
+  private @Nullable String provisional;
+
+  AreaChoice(Tx tx) {
+    this.tx = tx;
+  }
+
+  /** As a neighbour, this stands for the area of an object, but for no page of it. */
+  public static long anywhereBeside(long id) {
+    return -id;
+  }
+
+  /** Passes on what an earlier attempt has shown. */
+  void expect(@Nullable String area) {
+    provisional = area;
+  }
+
+  /** The area for an object with this neighbour, which may be 0. */
+  String areaNear(long neighbour) {
+    if (decides(neighbour)) {
+      return rights().areaOf(Ids.shard(Math.abs(neighbour)));
+    } else if (!isOpenQuestion()) {
+      return tx.shared.homeArea(tx.cache);
+    } else if (provisional == null) {
+      provisional = likelyArea();
+    }
+    return provisional;
+  }
+
+  /** Throws unless an offline edit may give this id to an object with that neighbour. */
+  public void onSpareId(long id, long neighbour) {
+    String area = rights().areaOf(Ids.shard(id));
+    if (decides(neighbour) && !areaNear(neighbour).equals(area)) {
+      throw new UnavailableException(
+          "This edit needs the cluster, since the client's spare ids are of another area. To create"
+              + " objects in an area while offline, name it with ClientOptions.withArea.");
+    }
+    onCreated(id, neighbour);
+  }
+
+  void onCreated(long id, long neighbour) {
+    if (isOpenQuestion() && (!decides(neighbour) || unsure.contains(Math.abs(neighbour)))) {
+      unsure.add(id);
+    }
+  }
+
+  /** Throws if the body, which has ended, has left new objects in the wrong area. */
+  public void check() {
+    if (unsure.pageCount() == 0) {
+      return;
+    }
+    Set<String> changed = changedAreas();
+    if (changed.size() > 1 || (changed.isEmpty() && rights().isRestricted())) {
+      throw new KeelsonException(
+          "Nothing was written, because a new object could belong to several areas" + ADVICE);
+    }
+    String wanted = changed.stream().findFirst().orElse(Rights.NO_AREA);
+    for (int i = 0; i < unsure.pageCount(); i++) {
+      if (!rights().areaOf(Ids.shardOfPage(unsure.page(i))).equals(wanted)) {
+        throw new MisplacedException(wanted);
+      }
+    }
+  }
+
+  
+
+  private Rights rights() {
+    return tx.cache.rights();
+  }
+
+  private boolean decides(long neighbour) {
+    long id = Math.abs(neighbour); return Ids.isValid(id) && rights().mayWrite(Ids.page(id));
+  }
+
+  private boolean isOpenQuestion() {
+    return !rights().areas().isEmpty()
+        && tx.shared.area.isEmpty()
+        && (!rights().isRestricted() || rights().writableAreas().size() > 1);
+  }
+
+  private Set<String> changedAreas() {
+    Set<String> areas = new TreeSet<>();
+    PageMasks written = tx.writes.ids();
+    for (int i = 0; i < written.pageCount(); i++) {
+      long page = written.page(i);
+      if (page != Ids.ROOT_PAGE && (written.maskOf(page) & ~unsure.maskOf(page)) != 0) {
+        areas.add(rights().areaOf(Ids.shardOfPage(page)));
+      }
+    }
+    return areas;
+  }
+
+  /** One that it has changed, or else the one that it has read most of. */
+  private String likelyArea() {
+    List<String> changed = List.copyOf(changedAreas());
+    if (!changed.isEmpty()) {
+      return changed.getFirst();
+    }
+    Map<String, Integer> pages = new TreeMap<>();
+    PageMasks seen = tx.objectsSeen();
+    for (int i = 0; i < seen.pageCount(); i++) {
+      if (seen.page(i) != Ids.ROOT_PAGE && rights().mayWrite(seen.page(i))) {
+        pages.merge(rights().areaOf(Ids.shardOfPage(seen.page(i))), 1, Integer::sum);
+      }
+    }
+    return pages.entrySet().stream()
+        .max(Comparator.comparing(Map.Entry::getValue))
+        .map(Map.Entry::getKey)
+        .orElseGet(() -> tx.shared.homeArea(tx.cache));
+  }
+}
