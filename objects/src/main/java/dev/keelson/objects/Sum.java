@@ -1,4 +1,5 @@
 package dev.keelson.objects;
+import dev.keelson.client.internal.txn.AreaChoice;
 
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class Sum implements Handle {
    */
   public void add(ObjectTransaction tx, long amount) {
     try (var held = tx.guard.lock()) {
+AreaChoice.onChanging(tx.view(), id);
       tx.structures().add(id, amount);
     }
   }

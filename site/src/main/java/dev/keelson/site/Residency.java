@@ -1,4 +1,5 @@
 package dev.keelson.site;
+import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
@@ -56,7 +57,11 @@ final class Residency {
     this.onDropped = onDropped;
   }
 
-  @Nullable CachedPage get(long id) {
+  boolean containsAny(LongPredicate test) {
+return pages.keySet().longStream().anyMatch(test);
+}
+
+@Nullable CachedPage get(long id) {
     return pages.get(id);
   }
 

@@ -1,4 +1,5 @@
 package dev.keelson.site;
+import java.util.function.LongPredicate;
 import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.ClientOptions;
@@ -56,7 +57,7 @@ public final class SiteNode implements Session.Participant {
   private @Nullable String refusal;
   private boolean hasWarned;
   private long ticks;
-private int erasuresSeen;
+
 
   /**
    * Makes one that has not connected yet.
@@ -138,9 +139,9 @@ private int erasuresSeen;
     Cache opened = session.cache();
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
     store.setTakeOvers(session.takeOvers());
-    Rights rights = opened.rights();
-    if (opened.erasures() != erasuresSeen || (rights.isRestricted() && store.containsAny(page -> !rights.mayRead(page)))) {
-      LOG.warn("Its group has lost a right to read, so the cache is erased"); erasuresSeen = opened.erasures();
+    Rights rights = opened.rights(); LongPredicate isForbidden = page -> !rights.mayRead(page);
+    if (rights.isRestricted() && (cache.pages.containsAny(isForbidden) || store.containsAny(isForbidden))) {
+      LOG.warn("Its group has lost a right to read, so the cache is erased"); 
       history = opened;
       erase(place);
     } else if (!opened.equals(history) && opened.followsTakeOver()) {

@@ -201,10 +201,10 @@ public final class CredentialsCommand {
       ClusterFolder cluster = folder.get();
       cluster.requireSecured();
       List<List<String>> rows = new ArrayList<>();
-      rows.add(List.of("KEY", "NAME", "ROLE", "ISSUED", ""));
+      rows.add(List.of("KEY", "NAME", "ROLE", "ISSUED", "STATE"));
       for (List<String> key : cluster.keys()) {
         boolean isRevoked = cluster.hasRevoked(key.get(0)) || cluster.hasRevoked(key.get(1));
-        rows.add(Stream.concat(key.stream(), Stream.of(isRevoked ? "revoked" : "")).toList());
+        rows.add(Stream.concat(key.stream(), Stream.of(isRevoked ? "revoked" : "issued")).toList());
       }
       TextTable.print(rows, out());
       return 0;

@@ -106,8 +106,7 @@ public final class Cache {
 
   private volatile Rights rights = Rights.FULL;
 
-  /** How often pages have been erased because a right was taken away. */
-  private volatile int erasures;
+  
 
   public Cache(long budgetBytes) {
     this(budgetBytes, ValueFormat.OPAQUE, () -> false);
@@ -190,21 +189,13 @@ public final class Cache {
   /** Erases the pages that these do not allow. None of those may be tracked. */
   public void setRights(Rights later) {
     if (later.isRestricted()) {
-      List<Page> forbidden = pages.all().stream().filter(page -> !later.mayRead(page.id)).toList();
-      forbidden.forEach(store::drop);
-      if (unloaded.removeIf(page -> !later.mayRead(page))
-          || !forbidden.isEmpty()
-          || (rights.isRestricted() && !later.readsAllOf(rights))) {
-        erasures = erasures + 1;
-      }
+      pages.all().stream().filter(page -> !later.mayRead(page.id)).toList().forEach(store::drop);
+      unloaded.removeIf(page -> !later.mayRead(page));
     }
     rights = later;
   }
 
-  /** When this rises, a cache file must be written anew. Needs no lock. */
-  public int erasures() {
-    return erasures;
-  }
+  
 
   public long identity() {
     return identity;

@@ -47,13 +47,12 @@ public final class Unloaded {
     return pages.maskOf(page) != 0;
   }
 
-  /** Gives up these pages, and tells whether there were any. */
-  boolean removeIf(LongPredicate test) {
+  void removeIf(LongPredicate test) {
     long[] found = IntStream.range(0, pages.pageCount()).mapToLong(pages::page).filter(test).toArray();
     for (long page : found) {
       pages.remove(Ids.of(page, 0));
     }
-    return found.length > 0;
+    
   }
 
   /** Tells whether the page was still to be loaded. */

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.cachefile;
+import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
@@ -91,7 +92,15 @@ public final class CacheFile implements Session.Participant {
   private int rounds;
   private int roundsSinceSave;
   private int clearingsSeen;
-private int erasuresSeen;
+
+
+/** Those that the file has last been held against. */
+private Rights rightsSeen = Rights.FULL;
+
+/** Whether it has the bytes of pages that may no longer be read. */
+private boolean mustCompact;
+
+
 
   /** The last of the client's own commits that a synced save covers. */
   private volatile long savedEarliestView;
@@ -449,7 +458,7 @@ private int erasuresSeen;
       }
       try {
         roundsSinceSave++;
-        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing || erasuresSeen != session.cache().erasures();
+        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing || forgetForbidden();
         tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
         oldestToSave = session.cache().through();
@@ -491,7 +500,7 @@ private int erasuresSeen;
   }
 
   private void save(Occasion occasion) throws IOException {
-    Cache cache = session.cache(); int erasures = cache.erasures(); log.reopen();
+    Cache cache = session.cache(); log.reopen(); forgetForbidden();
     if (cache != saving) {
       startAfresh(cache);
     }
@@ -511,12 +520,25 @@ private int erasuresSeen;
     }
     if (occasion == Occasion.OWN_WORK) {
       log.sync();
-    } else if (wasLastSaveComplete && erasuresSeen != erasures) {
-      log.compact(); // Pages that may no longer be read must not stay as garbage.
-      erasuresSeen = erasures;
+    } else if (wasLastSaveComplete && mustCompact) { log.compact(); mustCompact = false;
     } else if (wasLastSaveComplete) {
       compactIfDue();
     }
+  }
+
+  /** Tells whether the next save must erase any pages. */
+  private boolean forgetForbidden() {
+    Rights rights = session.cache().rights();
+    if (rights.isRestricted() && !rights.equals(rightsSeen)) {
+      rightsSeen = rights;
+      for (long page : log.pageIds()) {
+        if (!rights.mayRead(page)) {
+          log.forget(page);
+          mustCompact = true;
+        }
+      }
+    }
+    return mustCompact;
   }
 
   /** The save is complete without it. */

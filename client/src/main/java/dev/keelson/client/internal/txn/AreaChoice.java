@@ -1,4 +1,7 @@
 package dev.keelson.client.internal.txn;
+import dev.keelson.protocol.Write;
+import java.util.Arrays;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 
 import dev.keelson.client.KeelsonException;
@@ -46,7 +49,9 @@ public final class AreaChoice {
   /** The objects that are placed provisionally. */
   private final PageMasks unsure = new PageMasks();
 
-  /** Their area, once one is chosen. */
+  private final PageMasks structures = new PageMasks();
+
+/** The area of the provisional objects, once one is chosen. */
   private @Nullable String provisional;
 
   AreaChoice(Tx tx) {
@@ -56,6 +61,13 @@ public final class AreaChoice {
   /** As a neighbour, this stands for the area of an object, but for no page of it. */
   public static long anywhereBeside(long id) {
     return -id;
+  }
+
+  /** Notes a change to an index, a set or a sum, which is written only later. */
+  public static void onChanging(Transaction transaction, long structure) {
+    if (transaction instanceof Tx tx && !tx.cache.rights().areas().isEmpty()) {
+      tx.areas().structures.add(structure);
+    }
   }
 
   /** Passes on what an earlier attempt has shown. */
@@ -94,7 +106,7 @@ public final class AreaChoice {
 
   /** Throws if the body, which has ended, has left new objects in the wrong area. */
   public void check() {
-    if (unsure.pageCount() == 0) {
+    if (Arrays.stream(unsure.toSet().toArray()).allMatch(this::isDeleted)) {
       return;
     }
     Set<String> changed = changedAreas();
@@ -112,7 +124,11 @@ public final class AreaChoice {
 
   
 
-  private Rights rights() {
+  private boolean isDeleted(long id) {
+return tx.writes.get(id) instanceof Write write && write.kind() == Write.Kind.DELETE;
+}
+
+private Rights rights() {
     return tx.cache.rights();
   }
 
@@ -128,7 +144,7 @@ public final class AreaChoice {
 
   private Set<String> changedAreas() {
     Set<String> areas = new TreeSet<>();
-    PageMasks written = tx.writes.ids();
+    PageMasks written = new PageMasks(); written.addAll(tx.writes.ids()); written.addAll(structures);
     for (int i = 0; i < written.pageCount(); i++) {
       long page = written.page(i);
       if (page != Ids.ROOT_PAGE && (written.maskOf(page) & ~unsure.maskOf(page)) != 0) {

@@ -4,8 +4,6 @@ import dev.keelson.protocol.Rights;
 import java.util.HashMap;
 import java.util.Map;
 
-import java.util.function.Function;
-
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
@@ -15,6 +13,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */

@@ -1,12 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import java.util.function.Function;
-
-import dev.keelson.client.internal.txn.CommitHook.LateWrites;
-
-
-
-
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -23,8 +16,8 @@ import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.txn.CommitHook.LateWrites;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
@@ -42,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -338,7 +332,6 @@ public long createApart(byte[] value, long near) {
     protection.lift();
   }
 
-
   @Override
   public void setMessage(String text) {
     if (text.length() > Limits.MESSAGE_CHARS) {
@@ -397,8 +390,6 @@ public long createApart(byte[] value, long near) {
     throw conflict();
   }
 
-
-
   /** Makes the changes that are no part of the body: these, and what the hook derives. */
   public void finish(LateWrites late) {
     late.applyIn(this);
@@ -420,7 +411,6 @@ public long createApart(byte[] value, long near) {
     readSet.keep(id);
   }
 
-
   /** Does without the hook from now on, for code that makes its writes itself. */
   public void bypassHook() {
     hook.disable();
@@ -440,7 +430,6 @@ public long createApart(byte[] value, long near) {
     }
     return releases;
   }
-
 
   /** Whether a write that the view sees, and that is not committed, has deleted the object. */
   public static boolean hasUncommittedDeletion(View view, long id) {
@@ -499,7 +488,6 @@ public long createApart(byte[] value, long near) {
     seen.addAll(allReads());
     return seen;
   }
-
 
   /**
    * Notes reads whose change ends the update instead of running it again. A later attempt does not
@@ -892,8 +880,6 @@ public long createApart(byte[] value, long near) {
   private void pointAt(Write write) {
     at.pointAtUnnumbered(write.kind() == Write.Kind.DELETE ? null : write.value());
   }
-
-
 
   protected void changeRoot(String name, @Nullable Long id) {
     change(
