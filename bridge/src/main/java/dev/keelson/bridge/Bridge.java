@@ -242,7 +242,8 @@ public final class Bridge {
             ? Duration.ofMillis(call.number("timeoutMillis"))
             : usual.timeout(),
         call.has("credentials") ? Path.of(call.text("credentials")) : null,
-        call.flag("rehearsal"), call.has("area") ? call.text("area") : "");
+        call.flag("rehearsal"),
+        call.has("area") ? call.text("area") : "");
   }
 
   private static ObjectNode baselines(Keelson db) {

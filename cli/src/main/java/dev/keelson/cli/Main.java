@@ -1,10 +1,10 @@
 package dev.keelson.cli;
-import dev.keelson.cli.commands.cluster.AreaCommand;
 
 import static dev.keelson.cli.console.Printable.printable;
 
 import dev.keelson.cli.commands.cluster.AddMirrorCommand;
 import dev.keelson.cli.commands.cluster.AddNodeCommand;
+import dev.keelson.cli.commands.cluster.AreaCommand;
 import dev.keelson.cli.commands.cluster.CredentialsCommand;
 import dev.keelson.cli.commands.cluster.DrainNodeCommand;
 import dev.keelson.cli.commands.cluster.InitCommand;
@@ -80,7 +80,8 @@ import picocli.CommandLine.ScopeType;
       OpenCommand.class,
       StatusCommand.class,
       SessionsCommand.class,
-      CredentialsCommand.class, AreaCommand.class,
+      CredentialsCommand.class,
+      AreaCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,
       SiteCommand.class,

@@ -71,14 +71,17 @@ class AreasTest extends RestoreFixture {
         session.save();
       }
     }
-    firm.addIndex(firm.read(view -> ferry(view).parts()), KeyIndex.composite(Part.class, Part.class));
+    firm.addIndex(
+        firm.read(view -> ferry(view).parts()), KeyIndex.composite(Part.class, Part.class));
 
     Keelson cold = open(bob);
     assertThat(cold.<Long>read(view -> ferry(view).parts().all(view).map(view::get).count()))
         .isEqualTo(6003);
-    assertThat(cold.<List<Part>>read(view -> ferry(view).loose().stream(view).map(view::get).toList()))
+    assertThat(
+            cold.<List<Part>>read(view -> ferry(view).loose().stream(view).map(view::get).toList()))
         .hasSize(4);
-    assertThat(cold.<Boolean>read(view -> ferry(view).parts().find(view, BY_TAG, "firm7").isPresent()))
+    assertThat(
+            cold.<Boolean>read(view -> ferry(view).parts().find(view, BY_TAG, "firm7").isPresent()))
         .isTrue();
     assertThat(cold.<Long>read(view -> ferry(view).weight().get(view))).isEqualTo(10);
     keelson("check", cluster.at()).succeeds();
@@ -150,13 +153,16 @@ class AreasTest extends RestoreFixture {
 
       area("grant", "ferry", "yard", "none").succeeds();
 
-      assertThatThrownBy(() -> yard.read(AreasTest::ferry)).isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> yard.read(AreasTest::ferry))
+          .isInstanceOf(AccessDeniedException.class);
       assertThat(Waiting.until(Clusters.PATIENCE, () -> !holdsTheShip(file))).isTrue();
       assertThatThrownBy(session::save).isInstanceOf(AccessDeniedException.class);
       area("grant", "ferry", "yard", "write").succeeds();
       session.save();
     }
-    assertThat(firm.<Boolean>read(view -> ferry(view).parts().find(view, BY_TAG, "unsaved").isPresent()))
+    assertThat(
+            firm.<Boolean>read(
+                view -> ferry(view).parts().find(view, BY_TAG, "unsaved").isPresent()))
         .isTrue();
   }
 
@@ -181,7 +187,8 @@ class AreasTest extends RestoreFixture {
 
   @Test
   void offlineEditCreatesNothingInTheWrongArea() {
-    ClientOptions laptop = cluster.options().withCacheFile(scratch.resolve("cache")).withTimeout(BRIEF);
+    ClientOptions laptop =
+        cluster.options().withCacheFile(scratch.resolve("cache")).withTimeout(BRIEF);
     Path edits = scratch.resolve("edits");
     try (Keelson online = Keelson.connect(laptop.withTimeout(Clusters.PATIENCE));
         ObjectEditingSession session = online.edit(edits)) {
@@ -215,13 +222,20 @@ class AreasTest extends RestoreFixture {
     lost.write(tx -> addMember(tx, "before"));
     String home = "--folder=" + cluster.folder().path();
     String key =
-        keelson("credentials", "list", home).succeeds().lines().filter(line -> line.contains("bob")).findFirst().orElseThrow().split(" ", 2)[0];
+        keelson("credentials", "list", home)
+            .succeeds()
+            .lines()
+            .filter(line -> line.contains("bob"))
+            .findFirst()
+            .orElseThrow()
+            .split(" ", 2)[0];
 
     keelson("credentials", "revoke", key, home, cluster.at()).succeeds();
 
     Clusters.assertShutOut(() -> lost.write(tx -> addMember(tx, "stolen")));
     Path another = scratch.resolve("second laptop");
-    keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", another).succeeds();
+    keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", another)
+        .succeeds();
     open(bob.withCredentials(another)).write(tx -> addMember(tx, "after"));
   }
 

@@ -1,5 +1,4 @@
 package dev.keelson.cli;
-import dev.keelson.client.internal.Client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.Client;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
@@ -115,9 +115,11 @@ class SiteCommandsTest {
       Path bob = folder.resolve("bob");
       Run.keelson("area", "create", "ferry", at).succeeds();
       Run.keelson("area", "grant", "ferry", "yard", "write", at).succeeds();
-      Run.keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", bob).succeeds();
+      Run.keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", bob)
+          .succeeds();
       Run.keelson("site", "add", "yard", yard.address(), "--group=yard", at, home).succeeds();
-      Run.keelson("site", "add", "yard", yard.address(), "--group=other", at, home).failsWith("cannot change its group");
+      Run.keelson("site", "add", "yard", yard.address(), "--group=other", at, home)
+          .failsWith("cannot change its group");
       ClientOptions options = cluster.clientOptions();
       link.delayBy(Duration.ofMillis(25));
       try (LocalSite site =
@@ -132,12 +134,14 @@ class SiteCommandsTest {
 
         assertThat(member.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
         member.write(tx -> tx.put(part, new byte[] {7}));
-        assertThatThrownBy(() -> member.read(view -> view.get(secret))).isInstanceOf(AccessDeniedException.class);
+        assertThatThrownBy(() -> member.read(view -> view.get(secret)))
+            .isInstanceOf(AccessDeniedException.class);
         assertThat(((Client) firm).session.hasSite()).isFalse();
 
         Run.keelson("area", "grant", "ferry", "yard", "none", at).succeeds();
 
-        assertThatThrownBy(() -> member.read(view -> view.get(part))).isInstanceOf(AccessDeniedException.class);
+        assertThatThrownBy(() -> member.read(view -> view.get(part)))
+            .isInstanceOf(AccessDeniedException.class);
       }
     }
   }

@@ -26,8 +26,9 @@ public record ClientOptions(
     @Nullable Path cacheFile,
     Duration timeout,
     @Nullable Path credentials,
-    boolean rehearsal, String area) {
- public ClientOptions {
+    boolean rehearsal,
+    String area) {
+  public ClientOptions {
     addresses = List.copyOf(addresses);
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("Give at least one node's address, as host:port");
@@ -38,7 +39,14 @@ public record ClientOptions(
   }
 
   /** Options that name no area. */
-  public ClientOptions(List<String> addresses, String name, long cacheBytes, @Nullable Path cacheFile, Duration timeout, @Nullable Path credentials, boolean rehearsal) {
+  public ClientOptions(
+      List<String> addresses,
+      String name,
+      long cacheBytes,
+      @Nullable Path cacheFile,
+      Duration timeout,
+      @Nullable Path credentials,
+      boolean rehearsal) {
     this(addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, "");
   }
 
@@ -151,7 +159,8 @@ public record ClientOptions(
    * offline edits create. Without it, such an object goes to the area that its transaction changes.
    */
   public ClientOptions withArea(String area) {
-    return new ClientOptions(addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
+    return new ClientOptions(
+        addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal, area);
   }
 
   public ClientOptions withRehearsal(boolean rehearsal) {

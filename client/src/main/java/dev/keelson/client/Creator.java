@@ -7,7 +7,8 @@ public interface Creator {
 
   /**
    * Creates an object on the same page as {@code near}, so that both ship together, if this client
-   * began that page and it has room. Otherwise the objects created near that page share another. It is in the same area, if the client may write there.
+   * began that page and it has room. Otherwise the objects created near that page share another. It
+   * is in the same area, if the client may write there.
    */
   long create(byte[] value, long near);
 

@@ -1,5 +1,4 @@
 package dev.keelson.objects;
-import dev.keelson.client.internal.txn.AreaChoice;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.NoSuchObjectException;
@@ -10,6 +9,7 @@ import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Declared;
 import dev.keelson.objects.internal.codec.Marks;
@@ -238,7 +238,10 @@ public final class DocumentTable {
   /** Like {@link Table#create}, near another object if one is given. */
   public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
     definition(tx);
-    return Documents.create(tx, Marks.with(Documents.encode(value), id), near == null ? AreaChoice.anywhereBeside(id) : near.id());
+    return Documents.create(
+        tx,
+        Marks.with(Documents.encode(value), id),
+        near == null ? AreaChoice.anywhereBeside(id) : near.id());
   }
 
   /** See {@link Table#add}. */

@@ -87,10 +87,7 @@ public final class Documents {
   }
 
   static Ref<Document> create(ObjectTransaction tx, byte[] value, long near) {
-    return tx.create(
-        ANY,
-        value,
-        bytes -> tx.creator().create(bytes, near));
+    return tx.create(ANY, value, bytes -> tx.creator().create(bytes, near));
   }
 
   /**

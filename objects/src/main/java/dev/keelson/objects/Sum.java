@@ -1,6 +1,6 @@
 package dev.keelson.objects;
-import dev.keelson.client.internal.txn.AreaChoice;
 
+import dev.keelson.client.internal.txn.AreaChoice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,7 @@ public final class Sum implements Handle {
    */
   public void add(ObjectTransaction tx, long amount) {
     try (var held = tx.guard.lock()) {
-AreaChoice.onChanging(tx.view(), id);
+      AreaChoice.onChanging(tx.view(), id);
       tx.structures().add(id, amount);
     }
   }

@@ -1,5 +1,4 @@
 package dev.keelson.objects;
-import dev.keelson.client.internal.txn.AreaChoice;
 
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.internal.format.Membership;
@@ -7,6 +6,7 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -80,7 +80,10 @@ public final class Table<T> implements Handle {
    */
   public Ref<T> create(ObjectTransaction tx, T value) {
     checkTakesMembers(tx);
-    return tx.create(members, Marks.with(members.encode(value), id), bytes -> tx.creator().create(bytes, AreaChoice.anywhereBeside(id)));
+    return tx.create(
+        members,
+        Marks.with(members.encode(value), id),
+        bytes -> tx.creator().create(bytes, AreaChoice.anywhereBeside(id)));
   }
 
   /** The same, on the page of {@code near} if there is room. */

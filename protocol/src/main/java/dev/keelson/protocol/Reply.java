@@ -29,7 +29,9 @@ public sealed interface Reply {
       List<String> gateways,
       @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
       @Since(value = FormatVersion.V0_7, droppable = true) List<TakeOver> takeOvers,
-      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough, @Since(value = FormatVersion.V0_7, droppable = true) Scope scope) implements Reply {
+      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough,
+      @Since(value = FormatVersion.V0_7, droppable = true) Scope scope)
+      implements Reply {
     public Welcome(long identity, boolean trusted, List<String> gateways) {
       this(identity, trusted, gateways, List.of(), List.of(), 0, Scope.FULL);
     }
@@ -223,7 +225,9 @@ public sealed interface Reply {
       List<Epoch> epochs,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged,
       @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors, @Since(value = FormatVersion.V0_7, droppable = true) Scope scope) implements Reply {
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
+      @Since(value = FormatVersion.V0_7, droppable = true) Scope scope)
+      implements Reply {
     /** Where the database may be served, now or after a take-over. */
     public List<String> bothSites() {
       return Stream.concat(gateways.stream(), mirrors.stream()).toList();

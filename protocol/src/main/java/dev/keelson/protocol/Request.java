@@ -442,7 +442,8 @@ public sealed interface Request {
    * @param area the one that they are in, wherever {@code near} is
    */
   @Tag(11)
-  record Allocate(long near, int pages, long bytes, @Since(FormatVersion.V0_7) String area) implements Sequenced {
+  record Allocate(long near, int pages, long bytes, @Since(FormatVersion.V0_7) String area)
+      implements Sequenced {
     public Allocate(long near, int pages, long bytes) {
       this(near, pages, bytes, Rights.NO_AREA);
     }
@@ -683,7 +684,9 @@ public sealed interface Request {
     @Tag(117)
     record SetMaintenance(int node, long millis) implements Change {}
 
-    /** Shuts out every certificate with this name, or with this {@link Credentials#keyNameOf key}. */
+    /**
+     * Shuts out every certificate with this name, or with this {@link Credentials#keyNameOf key}.
+     */
     @Tag(34)
     record Revoke(String name) implements Change {}
 

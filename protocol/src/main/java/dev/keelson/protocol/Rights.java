@@ -96,7 +96,8 @@ public final class Rights {
 
   /** The refusal of a query for a page that the group may not read. */
   public Reply.Refused denialOf(PageQuery query) {
-    return denial(Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask()) % Ids.SLOTS), Right.READ);
+    return denial(
+        Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask()) % Ids.SLOTS), Right.READ);
   }
 
   private static boolean isIn(BitSet shards, long page) {

@@ -1,10 +1,10 @@
 package dev.keelson.site;
-import dev.keelson.protocol.Ids;
-import java.util.function.LongPredicate;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +46,8 @@ public interface PageStore {
 
   boolean contains(long page);
 
-/** Whether it holds any part of such a page. */
-boolean containsAny(LongPredicate pages);
+  /** Whether it holds any part of such a page. */
+  boolean containsAny(LongPredicate pages);
 
   /** Whether writes are queueing, so that any more may be dropped. */
   boolean isBusy();

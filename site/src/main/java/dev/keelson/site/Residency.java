@@ -1,5 +1,4 @@
 package dev.keelson.site;
-import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +58,10 @@ final class Residency {
   }
 
   boolean containsAny(LongPredicate test) {
-return pages.keySet().longStream().anyMatch(test);
-}
+    return pages.keySet().longStream().anyMatch(test);
+  }
 
-@Nullable CachedPage get(long id) {
+  @Nullable CachedPage get(long id) {
     return pages.get(id);
   }
 

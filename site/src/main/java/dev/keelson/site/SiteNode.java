@@ -1,6 +1,4 @@
 package dev.keelson.site;
-import java.util.function.LongPredicate;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
@@ -11,11 +9,13 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.site.PageStore.Place;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +57,6 @@ public final class SiteNode implements Session.Participant {
   private @Nullable String refusal;
   private boolean hasWarned;
   private long ticks;
-
 
   /**
    * Makes one that has not connected yet.
@@ -139,9 +138,11 @@ public final class SiteNode implements Session.Participant {
     Cache opened = session.cache();
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
     store.setTakeOvers(session.takeOvers());
-    Rights rights = opened.rights(); LongPredicate isForbidden = page -> !rights.mayRead(page);
-    if (rights.isRestricted() && (cache.pages.containsAny(isForbidden) || store.containsAny(isForbidden))) {
-      LOG.warn("Its group has lost a right to read, so the cache is erased"); 
+    Rights rights = opened.rights();
+    LongPredicate isForbidden = page -> !rights.mayRead(page);
+    if (rights.isRestricted()
+        && (cache.pages.containsAny(isForbidden) || store.containsAny(isForbidden))) {
+      LOG.warn("Its group has lost a right to read, so the cache is erased");
       history = opened;
       erase(place);
     } else if (!opened.equals(history) && opened.followsTakeOver()) {
@@ -220,10 +221,10 @@ public final class SiteNode implements Session.Participant {
   }
 
   Rights rights() {
-return history.rights();
-}
+    return history.rights();
+  }
 
-SiteFetches fetches() {
+  SiteFetches fetches() {
     return fetches;
   }
 

@@ -1,11 +1,11 @@
 package dev.keelson.site;
-import dev.keelson.protocol.PageQuery;
 
 import dev.keelson.client.internal.session.Liveness;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
@@ -57,7 +57,8 @@ final class SiteSessions {
   }
 
   private boolean isRevoked(SiteSession session) {
-    return revoked.contains(session.link.name()) || (!session.link.key().isEmpty() && revoked.contains(session.link.key()));
+    return revoked.contains(session.link.name())
+        || (!session.link.key().isEmpty() && revoked.contains(session.link.key()));
   }
 
   void tick() {
@@ -67,7 +68,8 @@ final class SiteSessions {
 
   void onCall(SiteSession session, Call call) {
     session.silentTicks = 0;
-    if (session.isClosed() || isRevoked(session)
+    if (session.isClosed()
+        || isRevoked(session)
         || session.callsInFlight + session.early.size() > 3 * Limits.CALLS_IN_FLIGHT) {
       close(session);
     } else if (call.request() instanceof Request.Heartbeat) {

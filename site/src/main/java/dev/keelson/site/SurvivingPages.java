@@ -1,10 +1,10 @@
 package dev.keelson.site;
-import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +51,11 @@ final class SurvivingPages implements PageStore {
   }
 
   @Override
-public boolean containsAny(LongPredicate pages) {
-return store.containsAny(pages);
-}
+  public boolean containsAny(LongPredicate pages) {
+    return store.containsAny(pages);
+  }
 
-@Override
+  @Override
   public boolean isBusy() {
     return store.isBusy();
   }

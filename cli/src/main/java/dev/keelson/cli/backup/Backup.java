@@ -1,6 +1,6 @@
 package dev.keelson.cli.backup;
-import dev.keelson.client.AccessDeniedException;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
@@ -58,7 +58,8 @@ public final class Backup {
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, Section.Part.WHOLE);
-        checkSeesAll(admin); Preamble begun = writer.resume();
+        checkSeesAll(admin);
+        Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null && backup.continues(begun, ledger)) {
           long commit = begun.header().commitNumber();
@@ -112,7 +113,8 @@ public final class Backup {
       try (Snapshot snapshot = admin.database().history().asOf(commit);
           BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, part);
-        checkSeesAll(admin); Preamble begun = writer.resume();
+        checkSeesAll(admin);
+        Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null
             && begun.header().commitNumber() == commit
@@ -218,7 +220,8 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())), ledger.scope().areas());
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
+            ledger.scope().areas());
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

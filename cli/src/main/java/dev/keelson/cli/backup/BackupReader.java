@@ -1,6 +1,6 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,7 +81,9 @@ public final class BackupReader implements AutoCloseable {
               List.of(),
               Section.Origin.UNKNOWN,
               Section.Members.UNKNOWN,
-              Section.Part.WHOLE, Section.Past.UNKNOWN, Areas.NONE);
+              Section.Part.WHOLE,
+              Section.Past.UNKNOWN,
+              Areas.NONE);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
         && frames.next() instanceof Section.Origin origin
         && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
@@ -90,7 +92,10 @@ public final class BackupReader implements AutoCloseable {
             instanceof Section.Part part
         && part.isValid()
         && (format <= Section.FORMAT_3 ? Section.Past.UNKNOWN : frames.next())
-            instanceof Section.Past past && (format <= Section.FORMAT_4 ? new Section.Access(Areas.NONE) : frames.next()) instanceof Section.Access(Areas areas)) { preamble = new Preamble(first, names, origin, members, part, past, areas);
+            instanceof Section.Past past
+        && (format <= Section.FORMAT_4 ? new Section.Access(Areas.NONE) : frames.next())
+            instanceof Section.Access(Areas areas)) {
+      preamble = new Preamble(first, names, origin, members, part, past, areas);
     } else {
       throw damaged("its header is incomplete");
     }

@@ -1,7 +1,7 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Areas;
 
 import dev.keelson.cli.deploy.PrivateFiles;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,7 +67,8 @@ public final class BackupWriter implements AutoCloseable {
             Section.Origin.UNKNOWN,
             members,
             Section.Part.WHOLE,
-            Section.Past.UNKNOWN, Areas.NONE));
+            Section.Past.UNKNOWN,
+            Areas.NONE));
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -111,13 +112,17 @@ public final class BackupWriter implements AutoCloseable {
     channel.truncate(MAGIC.length).position(0);
     write(ByteBuffer.wrap(MAGIC));
     channel.force(true); // So a longer file is known for a backup after any power cut.
-    int format = first.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT; write(ByteBuffer.allocate(Integer.BYTES).putInt(format).flip());
+    int format = first.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT;
+    write(ByteBuffer.allocate(Integer.BYTES).putInt(format).flip());
     write(Frame.encode(first.header()));
     write(Frame.encode(new Section.Revocations(first.revoked())));
     write(Frame.encode(first.origin()));
     write(Frame.encode(first.members()));
     write(Frame.encode(first.part()));
-    write(Frame.encode(first.past())); if (format > Section.FORMAT_4) { write(Frame.encode(new Section.Access(first.areas()))); }
+    write(Frame.encode(first.past()));
+    if (format > Section.FORMAT_4) {
+      write(Frame.encode(new Section.Access(first.areas())));
+    }
   }
 
   /** The commit of the stage that has begun last, or -1. */

@@ -1,6 +1,6 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Reply;
 import java.time.Instant;
 import java.util.List;
@@ -13,7 +13,8 @@ public record Preamble(
     Section.Origin origin,
     Section.Members members,
     Section.Part part,
-    Section.Past past, Areas areas) {
+    Section.Past past,
+    Areas areas) {
   boolean lists(long serial) {
     return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
   }

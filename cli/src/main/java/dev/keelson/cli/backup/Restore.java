@@ -1,5 +1,4 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Areas;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Baseline;
@@ -9,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
@@ -95,11 +95,11 @@ public final class Restore {
   }
 
   /** As they were at the last backup. */
-public Areas areas() {
-return contents().preamble().areas();
-}
+  public Areas areas() {
+    return contents().preamble().areas();
+  }
 
-private Contents contents() {
+  private Contents contents() {
     return chain.getLast().contents();
   }
 

@@ -96,7 +96,8 @@ public final class SalvageWriter {
             "",
             salvage.source()),
         Section.Part.WHOLE,
-        new Section.Past(salvage.epochs(), baselines), salvage.areas());
+        new Section.Past(salvage.epochs(), baselines),
+        salvage.areas());
   }
 
   private Map<String, Long> currentRoots() {

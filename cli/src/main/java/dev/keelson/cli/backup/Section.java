@@ -1,6 +1,6 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
@@ -16,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
  * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
- * {@link Past}, one {@link Access}, any number of {@link Changes}, which {@link Stage} sections may divide, and one
- * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
- * outside sections are big-endian.
+ * {@link Past}, one {@link Access}, any number of {@link Changes}, which {@link Stage} sections may
+ * divide, and one {@link End}. Each section is its length, the CRC-32C of its bytes, and those
+ * bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
   int FORMAT = 5;
 
-/** The format of 0.5.0 and 0.6.0, which a database without areas still gets. */
-int FORMAT_4 = 4;
+  /** The format of 0.5.0 and 0.6.0, which a database without areas still gets. */
+  int FORMAT_4 = 4;
 
   /** The format of 0.4.0, which has no parts. */
   int FORMAT_3 = 3;

@@ -29,7 +29,6 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -315,10 +314,13 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException("A name may not begin with " + Credentials.KEY_PREFIX);
     }
     KeyPair keys = newKeys();
-    
+
     return finish(
         draftLeaf(
-            new Scope(database, false).addTo(subject(name, holder.role())), keys, life, KeyPurposeId.id_kp_clientAuth),
+            new Scope(database, false).addTo(subject(name, holder.role())),
+            keys,
+            life,
+            KeyPurposeId.id_kp_clientAuth),
         keys);
   }
 
@@ -327,7 +329,8 @@ public final class CertificateAuthority {
     KeyPair keys = newKeys();
     return finish(
         draftLeaf(
-            new Scope(database, false).addTo(subject(name, Credentials.Subject.ofSite(name, group).role())),
+            new Scope(database, false)
+                .addTo(subject(name, Credentials.Subject.ofSite(name, group).role())),
             keys,
             LIFE,
             KeyPurposeId.id_kp_serverAuth,

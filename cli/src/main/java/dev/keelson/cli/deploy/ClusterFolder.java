@@ -1,7 +1,4 @@
 package dev.keelson.cli.deploy;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.util.Locale;
 
 import dev.keelson.cli.deploy.CertificateAuthority.Scope;
 import dev.keelson.protocol.Credentials;
@@ -18,11 +15,14 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -195,7 +195,8 @@ public record ClusterFolder(Path path) {
   }
 
   /** The same for any role or group. It also notes the key. */
-  public CertificateAuthority.Issued issue(Credentials.Subject holder, Duration life) throws IOException {
+  public CertificateAuthority.Issued issue(Credentials.Subject holder, Duration life)
+      throws IOException {
     String name = holder.name();
     if (knowsSite(name)) {
       throw new IllegalArgumentException(name + " is a site node's name. Choose another");
@@ -212,7 +213,10 @@ public record ClusterFolder(Path path) {
 
   /** The keys that it has certified since 0.7.0: each one's name, holder, role and day. */
   public List<List<String>> keys() throws IOException {
-    return lines(keysFile()).stream().map(line -> List.of(line.split("\t", -1))).filter(row -> row.size() == 4).toList();
+    return lines(keysFile()).stream()
+        .map(line -> List.of(line.split("\t", -1)))
+        .filter(row -> row.size() == 4)
+        .toList();
   }
 
   private Path keysFile() {
@@ -226,7 +230,8 @@ public record ClusterFolder(Path path) {
 
   /** Whether that is a name which this folder has issued, to a node or to anyone else. */
   public boolean knows(String name) throws IOException {
-    return lines(issuedFile()).contains(name) || keys().stream().anyMatch(row -> row.getFirst().equals(name))
+    return lines(issuedFile()).contains(name)
+        || keys().stream().anyMatch(row -> row.getFirst().equals(name))
         || nodes().stream().map(CertificateAuthority::nodeName).anyMatch(name::equals);
   }
 
@@ -340,7 +345,8 @@ public record ClusterFolder(Path path) {
   }
 
   /** Writes a site node's folder, unless it is there, and returns it. Like {@link #addNode}. */
-  public Path addSite(String name, String group, String listen, List<String> cluster) throws IOException {
+  public Path addSite(String name, String group, String listen, List<String> cluster)
+      throws IOException {
     Path target = path.resolve(name);
     if (Files.exists(target.resolve(CONFIG))) {
       return target;
@@ -375,7 +381,9 @@ public record ClusterFolder(Path path) {
   /** The group that a site node's certificate in this folder names, or empty. */
   public String groupOfSite(String name) throws IOException {
     Path credentials = path.resolve(name).resolve("credentials");
-    return Files.isDirectory(credentials) ? Credentials.subjectOf(Credentials.load(credentials).certificate()).group() : "";
+    return Files.isDirectory(credentials)
+        ? Credentials.subjectOf(Credentials.load(credentials).certificate()).group()
+        : "";
   }
 
   /** Changes the addresses in a node's settings, and leaves its other lines as they are. */

@@ -37,7 +37,9 @@ public final class LocalSite implements AutoCloseable {
     this.address = address;
     this.cluster = cluster;
     this.spec = spec;
-    this.process = new NodeProcess(folder.addSite(address.name(), address.group(), listen, cluster.addresses()));
+    this.process =
+        new NodeProcess(
+            folder.addSite(address.name(), address.group(), listen, cluster.addresses()));
     try (AdminClient admin = AdminClient.connect(cluster)) {
       admin.addSite(address);
     }

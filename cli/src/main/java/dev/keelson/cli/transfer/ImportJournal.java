@@ -1,5 +1,4 @@
 package dev.keelson.cli.transfer;
-import dev.keelson.client.internal.txn.AreaChoice;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +13,7 @@ import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.work.ImportEntry;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
@@ -175,7 +175,9 @@ public final class ImportJournal {
         database.write(
             tx -> {
               ReservedRoots.allowIn(tx);
-              tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode(), AreaChoice.OUTSIDE));
+              tx.setRoot(
+                  root,
+                  tx.createApart(new Document(HEAD_TYPE, first).encode(), AreaChoice.OUTSIDE));
             });
     for (int from = 0; from < pages.size(); from += BATCHES_PER_LIST) {
       ObjectNode list = JsonNodeFactory.instance.objectNode();

@@ -1,9 +1,9 @@
 package dev.keelson.cli.backup;
-import dev.keelson.protocol.Reply;
-import dev.keelson.protocol.Areas;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Described;
 import dev.keelson.protocol.Reply.Described.Epoch;
 import java.util.List;
@@ -30,7 +30,8 @@ class PreambleTest {
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
         Section.Part.WHOLE,
-        Section.Past.UNKNOWN, Areas.NONE);
+        Section.Past.UNKNOWN,
+        Areas.NONE);
   }
 
   private static Described withEpochs(Epoch... epochs) {
@@ -47,6 +48,7 @@ class PreambleTest {
         List.of(epochs),
         false,
         List.of(),
-        List.of(), Reply.Scope.FULL);
+        List.of(),
+        Reply.Scope.FULL);
   }
 }

@@ -1,5 +1,4 @@
 package dev.keelson.client.internal;
-import dev.keelson.protocol.Areas;
 
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
@@ -16,6 +15,7 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
@@ -196,7 +196,10 @@ public final class AdminClient implements Admin {
 
   @Override
   public long allocate(int pages) {
-    Reply.Allocated allocated = call(new Request.Admin.Allocate(pages, client.transactions.homeArea(client.cache())), Reply.Allocated.class);
+    Reply.Allocated allocated =
+        call(
+            new Request.Admin.Allocate(pages, client.transactions.homeArea(client.cache())),
+            Reply.Allocated.class);
     if (allocated.pages() < pages) {
       throw new LimitExceededException(
           "At most " + allocated.pages() + " pages can be allocated at once, not " + pages);

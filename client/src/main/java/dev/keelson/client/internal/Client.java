@@ -113,7 +113,15 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
     refiller = new Refiller(session, revalidator, this::awaitSaved);
-    transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, TableHook::new, options.area(), timeoutNanos);
+    transactions =
+        new Transactions(
+            session,
+            fetcher,
+            refiller,
+            Bookkeeping.GUARD,
+            TableHook::new,
+            options.area(),
+            timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;
@@ -483,7 +491,10 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   @Override
   public long allocate(int pages, long bytes) {
     return new Caller(session, timeoutNanos)
-        .call(cache(), new Request.Allocate(0, pages, bytes, transactions.homeArea(cache())), Reply.Allocated.class)
+        .call(
+            cache(),
+            new Request.Allocate(0, pages, bytes, transactions.homeArea(cache())),
+            Reply.Allocated.class)
         .firstPage();
   }
 

@@ -1,7 +1,6 @@
 package dev.keelson.client.internal;
-import dev.keelson.client.AccessDeniedException;
-import dev.keelson.protocol.Rights;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
@@ -25,6 +24,7 @@ import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Rights;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -237,7 +237,8 @@ final class ClientHistory implements History {
     Rights rights = reads.cache().rights();
     if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
       throw new AccessDeniedException(
-          "Commit %d changed objects outside the areas of the group %s".formatted(commit, rights.group()));
+          "Commit %d changed objects outside the areas of the group %s"
+              .formatted(commit, rights.group()));
     }
     return record;
   }

@@ -1,6 +1,6 @@
 package dev.keelson.server.core;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
@@ -179,10 +179,10 @@ public final class Salvage {
   }
 
   public Areas areas() {
-return history.areas();
-}
+    return history.areas();
+  }
 
-/** The cluster's nodes, as far as the survivors knew. */
+  /** The cluster's nodes, as far as the survivors knew. */
   public List<Topology.Node> nodes() {
     return history.topology().everyNode();
   }

@@ -62,7 +62,9 @@ final class AreaAccess {
     int next = rightsOf(session).nextReadable(from);
     // The first shard that does not exist ends a scan.
     int shard = next >= 0 ? next : feed.ledger().topology().shards().size();
-    return shard == from ? scan : new Request.Scan(scan.snapshot(), Ids.firstOf(shard), scan.since());
+    return shard == from
+        ? scan
+        : new Request.Scan(scan.snapshot(), Ids.firstOf(shard), scan.since());
   }
 
   /** Acts on changed areas. It must run before a later commit reaches any session. */

@@ -1,6 +1,6 @@
 package dev.keelson.server.gateway;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -36,8 +36,10 @@ final class ForwardChecks {
           when millis < 0 || millis > Limits.MAINTENANCE_DAYS * MILLIS_PER_DAY ->
           limit("Maintenance may last up to " + Limits.MAINTENANCE_DAYS + " days");
       case Admin.Allocate allocate -> check(new Request.Allocate(0, allocate.pages()));
-      case Admin.CreateArea(String name) when !Areas.isValidName(name) -> invalid("An area's name has " + Areas.NAME_RULE);
-      case Admin.Grant grant when !Areas.isValidName(grant.grant().group()) -> invalid("A group's name has " + Areas.NAME_RULE);
+      case Admin.CreateArea(String name) when !Areas.isValidName(name) ->
+          invalid("An area's name has " + Areas.NAME_RULE);
+      case Admin.Grant grant when !Areas.isValidName(grant.grant().group()) ->
+          invalid("A group's name has " + Areas.NAME_RULE);
       case Request.Resolve resolve when !ClientOutcomes.isWellFormed(resolve.id()) ->
           invalid("That is not a transaction id");
       case Request.Reserve reserve when reserve.reservation() < 1 ->

@@ -79,7 +79,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final RevocationDoubt doubt;
   private final Revocations revocations;
   private final Openings openings;
-private final AreaAccess areas;
+  private final AreaAccess areas;
   private final SiteFeeds siteFeeds;
   private final EarlyCalls earlyCalls;
   private final ClientReleases releases;
@@ -108,7 +108,7 @@ private final AreaAccess areas;
     this.doubt = new RevocationDoubt(feed, context::now);
     this.revocations = new Revocations(feed, sessions, doubt);
     this.areas = new AreaAccess(feed, sessions);
-this.forwarder = new Forwarder(context, core, this::sendWithBatches);
+    this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
     this.logReads = new LogReads(feed, sessions, reader);
@@ -183,7 +183,8 @@ this.forwarder = new Forwarder(context, core, this::sendWithBatches);
 
   @Override
   public ClientLink.Listener onConnect(ClientLink link) {
-    Session session = sessions.connect(link.principal().isRestricted() ? new RestrictedLink(link, feed) : link);
+    Session session =
+        sessions.connect(link.principal().isRestricted() ? new RestrictedLink(link, feed) : link);
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
@@ -208,7 +209,8 @@ this.forwarder = new Forwarder(context, core, this::sendWithBatches);
 
   @Override
   public void onDecision(Decision decision) {
-    revocations.catchUp(); areas.catchUp();
+    revocations.catchUp();
+    areas.catchUp();
     siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
     if (!writes.isEmpty() && (decision.isKept() || changesSharedPage(decision))) {
@@ -222,7 +224,8 @@ this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     if (ticker.isDue(context.now())) {
       tick();
     }
-    revocations.catchUp(); areas.catchUp();
+    revocations.catchUp();
+    areas.catchUp();
     releases.endOutdatedSessions();
     siteFeeds.step();
     earlyCalls.step();
@@ -494,7 +497,8 @@ this.forwarder = new Forwarder(context, core, this::sendWithBatches);
         forward(session, call, pin);
       }
       case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
-      case Request.Scan scan when session.open -> fetches.scan(session, call, areas.within(session, scan));
+      case Request.Scan scan when session.open ->
+          fetches.scan(session, call, areas.within(session, scan));
       case Request.Commit commit when session.open -> commit(session, call, commit);
       case Request.Watch watch when session.open -> watch(session, call, watch.objects());
       case Request.Claims claims when session.open && ClaimListings.takes(claims) ->

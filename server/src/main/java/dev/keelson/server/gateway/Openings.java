@@ -1,7 +1,7 @@
 package dev.keelson.server.gateway;
-import dev.keelson.protocol.FormatVersion;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -86,7 +86,9 @@ final class Openings implements LedgerView.Listener {
         List.copyOf(ledger.revoked()),
         ledger.describeEpochs(),
         ledger.rehearsalChangedBaselines(),
-        ledger.droppedByRehearsal(), mirrors(), scopeOf(session));
+        ledger.droppedByRehearsal(),
+        mirrors(),
+        scopeOf(session));
   }
 
   @Override
@@ -164,7 +166,8 @@ final class Openings implements LedgerView.Listener {
             gateways(),
             mirrors(),
             ledger.takeOvers(),
-            trusted ? 0 : sharedThrough(request), scopeOf(session)));
+            trusted ? 0 : sharedThrough(request),
+            scopeOf(session)));
   }
 
   /** Only a take-over gives a client a commit number that is so far ahead. */
@@ -204,7 +207,8 @@ final class Openings implements LedgerView.Listener {
     } else if (session.link.principal().isRestricted() && ledger.isRehearsal()) {
       // Its rights are those of the backup's time.
       return "it holds a restored database, which serves no group until `keelson promote`";
-    } else if (session.link.principal().isRestricted() && !ledger.version().includes(FormatVersion.V0_7)) {
+    } else if (session.link.principal().isRestricted()
+        && !ledger.version().includes(FormatVersion.V0_7)) {
       return "it serves no group until `keelson upgrade finish`";
     } else if (ledger.isRestoring()
         && (!session.operator || session.wanted == Request.Open.Wanted.LIVE)) {

@@ -1,5 +1,4 @@
 package dev.keelson.server.gateway;
-import java.util.stream.IntStream;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Areas.Right;
@@ -18,13 +17,14 @@ import dev.keelson.server.ledger.RequestRights;
 import dev.keelson.server.wire.Principal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The connection of a group's member. All that it is sent passes here, whichever part of the gateway
- * sends it, and loses what the group may not read. A new kind of reply does not compile until it has
- * a rule.
+ * The connection of a group's member. All that it is sent passes here, whichever part of the
+ * gateway sends it, and loses what the group may not read. A new kind of reply does not compile
+ * until it has a rule.
  */
 final class RestrictedLink implements ClientLink {
   private final ClientLink link;
@@ -109,7 +109,10 @@ final class RestrictedLink implements ClientLink {
 
   /** An editing session needs to know which history it is in. */
   private Reply shownOf(Reply.Described all) {
-    List<Long> nextPages = IntStream.range(0, all.nextPages().size()).mapToObj(shard -> mayRead(Ids.firstOf(shard)) ? all.nextPages().get(shard) : 0L).toList();
+    List<Long> nextPages =
+        IntStream.range(0, all.nextPages().size())
+            .mapToObj(shard -> mayRead(Ids.firstOf(shard)) ? all.nextPages().get(shard) : 0L)
+            .toList();
     return new Reply.Described(
         all.identity(),
         all.restoring(),
@@ -117,7 +120,8 @@ final class RestrictedLink implements ClientLink {
         all.source(),
         all.restoredAt(),
         all.nodes(),
-        all.gateways(), nextPages,
+        all.gateways(),
+        nextPages,
         List.of(),
         all.epochs(),
         false,

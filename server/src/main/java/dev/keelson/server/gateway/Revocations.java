@@ -48,7 +48,9 @@ final class Revocations {
 
   boolean shutsOut(Session session) {
     return feed.ledger().isRevoked(session.link.principal())
-        || (feed.ledger().isRehearsal() && (byOriginal.contains(session.name) || byOriginal.contains(session.link.principal().key())));
+        || (feed.ledger().isRehearsal()
+            && (byOriginal.contains(session.name)
+                || byOriginal.contains(session.link.principal().key())));
   }
 
   /** Nodes' names are left out, since the rehearsal's own nodes may have the same. */

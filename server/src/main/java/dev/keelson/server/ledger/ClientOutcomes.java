@@ -1,13 +1,13 @@
 package dev.keelson.server.ledger;
-import dev.keelson.server.wire.Command;
-import dev.keelson.protocol.FormatVersion;
-import dev.keelson.protocol.Since;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.Command;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,13 +31,20 @@ public final class ClientOutcomes {
    *
    * @param endedLock the highest number among its locks that were released or have expired
    */
-  public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock, @Since(FormatVersion.V0_7) String group, @Since(FormatVersion.V0_7) String key) {}
+  public record Image(
+      long client,
+      String name,
+      long[] sequences,
+      long[] numbers,
+      long endedLock,
+      @Since(FormatVersion.V0_7) String group,
+      @Since(FormatVersion.V0_7) String key) {}
 
   private static final class Client {
     final long id;
     final String name;
-final String group;
-final String key;
+    final String group;
+    final String key;
 
     /** For each lane, its last sequence number and that one's commit number. */
     long[] outcomes = {};
@@ -45,7 +52,10 @@ final String key;
     long endedLock;
     boolean holdsLocks;
 
-    Client(long id, String name, String group, String key) { this.id = id; this.group = group; this.key = key;
+    Client(long id, String name, String group, String key) {
+      this.id = id;
+      this.group = group;
+      this.key = key;
       this.name = name;
     }
 
@@ -191,7 +201,9 @@ final String key;
     return id.lane() >= 0 && id.lane() < Limits.LANES && id.sequence() > 0;
   }
 
-  void register(Command.Register command) { long client = command.client(); Client fresh = new Client(client, command.name(), command.group(), command.key());
+  void register(Command.Register command) {
+    long client = command.client();
+    Client fresh = new Client(client, command.name(), command.group(), command.key());
     checksum += fresh.checksum();
     byRecentUse.put(client, fresh);
     counted++;
@@ -253,7 +265,14 @@ final String key;
     byRecentUse.forEach(
         (id, client) ->
             images.add(
-                new Image(id, client.name, client.column(0), client.column(1), client.endedLock, client.group, client.key)));
+                new Image(
+                    id,
+                    client.name,
+                    client.column(0),
+                    client.column(1),
+                    client.endedLock,
+                    client.group,
+                    client.key)));
     return images;
   }
 

@@ -1,25 +1,25 @@
 package dev.keelson.server.ledger;
-import dev.keelson.server.wire.Principal;
-import java.util.HashMap;
-import dev.keelson.protocol.Rights;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +104,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_5) List<SiteAddress> sites,
       @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
       @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
-      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers, @Since(FormatVersion.V0_7) Areas areas) {
+      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers,
+      @Since(FormatVersion.V0_7) Areas areas) {
 
     public FormatVersion version() {
       return releases.version();
@@ -131,7 +132,10 @@ public final class Ledger {
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
           List.of(),
-          false, List.of(), List.of(), Areas.NONE);
+          false,
+          List.of(),
+          List.of(),
+          Areas.NONE);
     }
   }
 
@@ -188,7 +192,8 @@ public final class Ledger {
     droppedByRehearsal.addAll(image.droppedByRehearsal);
     releases = image.releases;
     sites = List.copyOf(image.sites);
-    takeOvers = List.copyOf(image.takeOvers); areas = image.areas;
+    takeOvers = List.copyOf(image.takeOvers);
+    areas = image.areas;
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -268,7 +273,9 @@ public final class Ledger {
         history.image(),
         sites,
         rehearsalChangedBaselines,
-        droppedByRehearsal(), takeOvers, areas);
+        droppedByRehearsal(),
+        takeOvers,
+        areas);
   }
 
   private List<String> revokedAndMarks() {
@@ -321,7 +328,10 @@ public final class Ledger {
    */
   public Reply.@Nullable Refused checkStillAllowed(Command.Commit commit, String name) {
     long client = commit.id().client();
-    if (hasRevocations() && clients().keyOf(client) instanceof String key && !key.isEmpty() && isRevoked(key)) {
+    if (hasRevocations()
+        && clients().keyOf(client) instanceof String key
+        && !key.isEmpty()
+        && isRevoked(key)) {
       return refusalOfRevoked(name);
     } else if (areas.isEmpty()) {
       return null;

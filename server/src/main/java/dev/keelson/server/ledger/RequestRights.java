@@ -4,7 +4,6 @@ import dev.keelson.protocol.Areas.Right;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
-import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
@@ -36,7 +35,11 @@ public final class RequestRights {
     }
     return switch (request) {
       case Request.Fetch fetch ->
-          fetch.queries().stream().filter(query -> !rights.mayRead(query.page())).map(rights::denialOf).findFirst().orElse(null);
+          fetch.queries().stream()
+              .filter(query -> !rights.mayRead(query.page()))
+              .map(rights::denialOf)
+              .findFirst()
+              .orElse(null);
       case Request.Watch(ObjectSet objects) -> check(objects, Right.READ);
       case Request.Versions versions -> check(LongStream.of(versions.id()), Right.READ);
       case Request.VersionsAt versions -> check(Arrays.stream(versions.ids()), Right.READ);

@@ -1,6 +1,6 @@
 package dev.keelson.server.sequencer;
-import dev.keelson.protocol.Credentials;
 
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Credentials.Subject;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;

@@ -1,9 +1,6 @@
 package dev.keelson.server.sequencer;
-import dev.keelson.protocol.Areas.Area;
-import dev.keelson.protocol.Rights;
-import java.util.HashMap;
-import java.util.Map;
 
+import dev.keelson.protocol.Areas.Area;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -11,12 +8,15 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
+import dev.keelson.protocol.Rights;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Placement;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Hands out pages, and opens shards as the others fill. */
@@ -55,7 +55,10 @@ final class PageAllocator {
       return AreaRules.unknown(area);
     }
     int shard = Ids.shard(request.near());
-    if (request.near() == 0 || !ledger.topology().hasShard(shard) || !isIn(area, shard) || !takesNewPages(shard)) {
+    if (request.near() == 0
+        || !ledger.topology().hasShard(shard)
+        || !isIn(area, shard)
+        || !takesNewPages(shard)) {
       shard = nextShardWithRoom(area);
     }
     if (!hasPagesLeft(shard)) {

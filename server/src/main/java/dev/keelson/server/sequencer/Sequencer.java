@@ -1,9 +1,8 @@
 package dev.keelson.server.sequencer;
-import dev.keelson.server.ledger.RequestRights;
-import dev.keelson.protocol.FormatVersion;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -13,6 +12,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.RequestRights;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.sequencer.DeferredCommits.Showing;
@@ -356,7 +356,9 @@ final class Sequencer {
     if (ledger.isRevoked(who)) {
       return Ledger.refusalOfRevoked(who.name());
     }
-    return who.isRestricted() ? new RequestRights(ledger.rightsOf(who.group())).check(forward.request()) : null;
+    return who.isRestricted()
+        ? new RequestRights(ledger.rightsOf(who.group())).check(forward.request())
+        : null;
   }
 
   /** Returns the reply, or null if it comes later. */
@@ -394,9 +396,10 @@ final class Sequencer {
       case Request.Register _ -> {
         long client = context.randomId();
         Principal who = forward.principal();
-        speculative.log(speculative.ledger().version().includes(FormatVersion.V0_7)
-            ? new Command.Register(client, name, who.group(), who.key())
-            : new Command.Register(client, name));
+        speculative.log(
+            speculative.ledger().version().includes(FormatVersion.V0_7)
+                ? new Command.Register(client, name, who.group(), who.key())
+                : new Command.Register(client, name));
         yield new Reply.Registered(client);
       }
       case Request.Now now -> speculative.now(now);
@@ -415,7 +418,8 @@ final class Sequencer {
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
               : Reply.DONE;
-      case Admin.Allocate(int pages, String area) -> placer.pages().allocate(new Request.Allocate(0, pages, 0, area));
+      case Admin.Allocate(int pages, String area) ->
+          placer.pages().allocate(new Request.Allocate(0, pages, 0, area));
       case Admin.CreateArea(String area) -> AreaRules.create(speculative, placer.pages(), area);
       case Admin.Grant grant -> AreaRules.grant(speculative, grant);
       case Admin.RestoreAreas(Areas areas) -> AreaRules.restore(speculative, areas);

@@ -1,7 +1,7 @@
 package dev.keelson.server.sequencer;
-import dev.keelson.protocol.FormatVersion;
-import dev.keelson.protocol.Areas;
 
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -21,10 +21,16 @@ final class SiteRules {
         || site.address().length() > Limits.NAME_CHARS) {
       return new Refused(
           Reason.INVALID, "A site node needs a name like site-busan, and an address");
-    } else if (!site.group().isEmpty() && !(Areas.isValidName(site.group()) && ledger.version().includes(FormatVersion.V0_7))) {
-      return new Refused(Reason.INVALID, "A group's site node takes `keelson upgrade finish`, and a group's name has " + Areas.NAME_RULE);
-    } else if (ledger.sites().stream().anyMatch(old -> old.name().equals(site.name()) && !old.group().equals(site.group()))) {
-      return new Refused(Reason.INVALID, site.name() + " cannot change its group. Add another site node");
+    } else if (!site.group().isEmpty()
+        && !(Areas.isValidName(site.group()) && ledger.version().includes(FormatVersion.V0_7))) {
+      return new Refused(
+          Reason.INVALID,
+          "A group's site node takes `keelson upgrade finish`, and a group's name has "
+              + Areas.NAME_RULE);
+    } else if (ledger.sites().stream()
+        .anyMatch(old -> old.name().equals(site.name()) && !old.group().equals(site.group()))) {
+      return new Refused(
+          Reason.INVALID, site.name() + " cannot change its group. Add another site node");
     } else if (ledger.isRevoked(site.name())) {
       return new Refused(
           Reason.INVALID, site.name() + " was removed, which is for ever. Choose another name");

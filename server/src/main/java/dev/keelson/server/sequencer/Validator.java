@@ -37,7 +37,10 @@ final class Validator {
     }
     if (objection == null) {
       objection = ledger.clients().outcome(commit.id());
-    } if (objection == null) { objection = ledger.checkStillAllowed(commit, request.name()); }
+    }
+    if (objection == null) {
+      objection = ledger.checkStillAllowed(commit, request.name());
+    }
     if (objection == null) {
       objection = ledger.clients().checkRoomFor(commit.id());
     }

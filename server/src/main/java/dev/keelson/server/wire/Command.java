@@ -1,10 +1,10 @@
 package dev.keelson.server.wire;
-import dev.keelson.protocol.Areas;
 
 import static dev.keelson.protocol.FormatVersion.V0_5;
 import static dev.keelson.protocol.FormatVersion.V0_6;
 import static dev.keelson.protocol.FormatVersion.V0_7;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -67,7 +67,8 @@ public sealed interface Command {
   record Fence(TxId id) implements Command {}
 
   @Tag(3)
-  record Register(long client, String name, @Since(V0_7) String group, @Since(V0_7) String key) implements Command {
+  record Register(long client, String name, @Since(V0_7) String group, @Since(V0_7) String key)
+      implements Command {
     public Register(long client, String name) {
       this(client, name, "", "");
     }

@@ -21,7 +21,9 @@ public record Principal(
     @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite,
     @Since(value = FormatVersion.V0_6, droppable = true) long otherDatabase,
     @Since(value = FormatVersion.V0_7, droppable = true) boolean isIssuedHere,
-    @Since(value = FormatVersion.V0_7, droppable = true) boolean isOnThisMachine, @Since(FormatVersion.V0_7) String group, @Since(value = FormatVersion.V0_7, droppable = true) String key) {
+    @Since(value = FormatVersion.V0_7, droppable = true) boolean isOnThisMachine,
+    @Since(FormatVersion.V0_7) String group,
+    @Since(value = FormatVersion.V0_7, droppable = true) String key) {
   /** One without a certificate, which only a node on loopback takes. */
   public Principal(String name, Role role) {
     this(name, role, false, 0, true, true, "", "");
@@ -35,10 +37,10 @@ public record Principal(
   }
 
   public boolean isRestricted() {
- return !group.isEmpty();
-}
+    return !group.isEmpty();
+  }
 
-public boolean may(Role needed) {
+  public boolean may(Role needed) {
     return role.compareTo(needed) >= 0;
   }
 }

@@ -165,7 +165,8 @@ class AreaGuardsTest {
 
     assertThat(member.closed).isTrue();
     Client again = connectMember();
-    assertRefused(again.ask(new Request.Fetch(again.through, List.of(pageOf(ship)))), Reason.DENIED);
+    assertRefused(
+        again.ask(new Request.Fetch(again.through, List.of(pageOf(ship)))), Reason.DENIED);
   }
 
   @Test
@@ -185,7 +186,8 @@ class AreaGuardsTest {
     Client again = connectMember();
 
     assertThat(again.fetch(again.through, pageOf(ship))).hasSize(1);
-    assertRefused(again.ask(new Request.Fetch(again.through, List.of(pageOf(other)))), Reason.DENIED);
+    assertRefused(
+        again.ask(new Request.Fetch(again.through, List.of(pageOf(other)))), Reason.DENIED);
   }
 
   @Test
@@ -209,7 +211,8 @@ class AreaGuardsTest {
         new Request.VersionsAt(new long[] {id}, new long[] {member.through}, 1000),
         new Request.Inspect(id),
         member.transaction(blind(id, "x")),
-        new Request.Commit(own.id(), own.snapshot(), ObjectSet.of(ship, id), own.writes(), 0, 0, new long[0]),
+        new Request.Commit(
+            own.id(), own.snapshot(), ObjectSet.of(ship, id), own.writes(), 0, 0, new long[0]),
         own.with(own.writes(), List.of(new Request.Held(id, lastCommit))),
         new Request.Reserve(1, set, ObjectSet.EMPTY, 0, 100, List.of(), true),
         new Request.Reserve(1, ObjectSet.EMPTY, set, 0, 100, List.of(), true),
@@ -272,7 +275,9 @@ class AreaGuardsTest {
     } else if (type.isEnum()) {
       return type.getEnumConstants()[0];
     }
-    return type == String.class ? "" : type == List.class ? List.of() : type == boolean.class ? (Object) false : (Object) 0;
+    return type == String.class
+        ? ""
+        : type == List.class ? List.of() : type == boolean.class ? (Object) false : (Object) 0;
   }
 
   private long createIn(String area, Right right, String value) {
@@ -297,7 +302,18 @@ class AreaGuardsTest {
     Request.Commit both = admin.transaction(blind(ship, "frame"), blind(other, SECRET + 3));
     var described =
         new Request.Commit(
-            both.id(), both.snapshot(), both.reads(), both.writes(), 0, 0, new long[0], List.of(), SECRET, false, List.of(), new long[0]);
+            both.id(),
+            both.snapshot(),
+            both.reads(),
+            both.writes(),
+            0,
+            0,
+            new long[0],
+            List.of(),
+            SECRET,
+            false,
+            List.of(),
+            new long[0]);
     return ((Reply.Committed) admin.ask(described)).number();
   }
 

@@ -36,9 +36,9 @@ final class Client implements ClientLink {
   final List<Reply> unasked = new ArrayList<>();
 
   /** All that has come so far. */
-final List<Answer> received = new ArrayList<>();
+  final List<Answer> received = new ArrayList<>();
 
-long id;
+  long id;
   long epoch;
   long through;
   boolean closed;
@@ -47,18 +47,18 @@ long id;
 
   private final Cluster cluster;
   private final String name;
-private final String group;
+  private final String group;
   private final Listener listener;
   private final Map<Long, CompletableFuture<Reply>> calls = new HashMap<>();
   private int lanes;
 
   /** Connects without opening the session. Only "admin" has more than a writer's rights. */
   Client(Cluster cluster, int gateway, String name) {
-this(cluster, gateway, name, "");
-}
+    this(cluster, gateway, name, "");
+  }
 
-Client(Cluster cluster, int gateway, String name, String group) {
-this.group = group;
+  Client(Cluster cluster, int gateway, String name, String group) {
+    this.group = group;
     this.cluster = cluster;
     this.gateway = gateway;
     this.name = name;
@@ -192,7 +192,7 @@ this.group = group;
   @Override
   public void send(Answer answer) {
     received.add(answer);
-if (answer.id() == 0) {
+    if (answer.id() == 0) {
       unasked.add(answer.reply());
     }
     if (answer.changes() instanceof Answer.Changes news) {

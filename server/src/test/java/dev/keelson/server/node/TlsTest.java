@@ -62,7 +62,8 @@ class TlsTest {
 
   @Test
   void theCertificateNamesTheClient() throws Exception {
-Path issued = authority.issue("ada", "reader"); SocketFactory ada = socketsOf(issued);
+    Path issued = authority.issue("ada", "reader");
+    SocketFactory ada = socketsOf(issued);
     for (int visit = 0; visit < 3; visit++) { // Later visits may resume the TLS session.
       try (Caller caller = new Caller(node, ada)) {
         caller.greet(new Hello.Client("root")).expectService();
@@ -83,7 +84,8 @@ Path issued = authority.issue("ada", "reader"); SocketFactory ada = socketsOf(is
             return new FilterOutputStream(super.getOutputStream()); // It writes byte by byte.
           }
         };
-    Path issued = authority.issue("ada", "reader"); SSLSocketFactory  ada = socketsOf(issued);
+    Path issued = authority.issue("ada", "reader");
+    SSLSocketFactory ada = socketsOf(issued);
     trickling.connect(Addresses.resolve(node.config.listen()));
 
     try (Caller caller =

@@ -1,5 +1,4 @@
 package dev.keelson.site.host;
-import java.util.function.LongPredicate;
 
 import dev.keelson.client.internal.cachefile.RecordFile;
 import dev.keelson.protocol.Codec;
@@ -22,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +111,13 @@ final class PageFiles implements PageStore, AutoCloseable {
   }
 
   @Override
-public boolean containsAny(LongPredicate pages) {
-synchronized (index) { return index.keySet().longStream().map(PageStore::pageOf).anyMatch(pages); }
-}
+  public boolean containsAny(LongPredicate pages) {
+    synchronized (index) {
+      return index.keySet().longStream().map(PageStore::pageOf).anyMatch(pages);
+    }
+  }
 
-@Override
+  @Override
   public boolean isBusy() {
     return queuedBytes.get() > BUSY_BYTES;
   }

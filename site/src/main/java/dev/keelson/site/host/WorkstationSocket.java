@@ -69,7 +69,7 @@ final class WorkstationSocket implements WorkstationLink {
   private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private String name = "";
-private String key = "";
+  private String key = "";
 
   /** When either side's certificate expires. */
   private long expiryMillis = Long.MAX_VALUE;
@@ -124,11 +124,11 @@ private String key = "";
   }
 
   @Override
-public String key() {
-return key;
-}
+  public String key() {
+    return key;
+  }
 
-@Override
+  @Override
   public void send(Answer answer) {
     long bytes = bytesOf(answer);
     if (queuedBytes.addAndGet(bytes) > MAX_QUEUED_BYTES) {
@@ -184,11 +184,14 @@ return key;
     var theirs = (X509Certificate) secure.getSession().getPeerCertificates()[0];
     Credentials.Subject subject = Credentials.subjectOf(theirs);
     String group = Credentials.subjectOf(credentials.certificate()).group();
-    boolean isOfOwnGroup = !group.isEmpty() && subject.equals(Credentials.Subject.ofMember(subject.name(), group));
+    boolean isOfOwnGroup =
+        !group.isEmpty() && subject.equals(Credentials.Subject.ofMember(subject.name(), group));
     if (subject.name().isEmpty() || !(isOfOwnGroup || ROLES.contains(subject.role()))) {
-      throw new SSLPeerUnverifiedException("the certificate is not that of a workstation which may read all that this site node has");
+      throw new SSLPeerUnverifiedException(
+          "the certificate is not that of a workstation which may read all that this site node has");
     }
-    name = subject.name(); key = Credentials.keyNameOf(theirs);
+    name = subject.name();
+    key = Credentials.keyNameOf(theirs);
     expiryMillis = Math.min(expiryOf(theirs), expiryOf(credentials.certificate()));
     return secure;
   }

@@ -1,7 +1,4 @@
 package dev.keelson.cli.commands.cluster;
-import dev.keelson.cli.console.TextTable;
-import java.util.Objects;
-import dev.keelson.protocol.Areas;
 
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.backup.Original;
@@ -11,12 +8,14 @@ import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.console.SecondSiteNews;
+import dev.keelson.cli.console.TextTable;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -40,7 +40,8 @@ import picocli.CommandLine.Parameters;
     name = "credentials",
     description = "Issue, renew and revoke the identities of workstations and people.",
     subcommands = {
-      CredentialsCommand.Issue.class, CredentialsCommand.ListKeys.class,
+      CredentialsCommand.Issue.class,
+      CredentialsCommand.ListKeys.class,
       RenewCommand.class,
       RenewCommand.Authority.class,
       CredentialsCommand.Revoke.class
@@ -113,7 +114,9 @@ public final class CredentialsCommand {
     @Option(names = "--role", description = "reader, writer or admin, for the whole database.")
     CertificateAuthority.@Nullable Role role;
 
-    @Option(names = "--group", description = "In place of --role: only what `keelson area grant` gives this group.")
+    @Option(
+        names = "--group",
+        description = "In place of --role: only what `keelson area grant` gives this group.")
     @Nullable String group;
 
     @Option(
@@ -139,7 +142,10 @@ public final class CredentialsCommand {
       } else if (cluster.hasRevoked(name)) {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
-      CertificateAuthority.Issued issued = group != null ? cluster.issue(Credentials.Subject.ofMember(name, group), Duration.ofDays(days)) : cluster.issue(name, Objects.requireNonNull(role), Duration.ofDays(days));
+      CertificateAuthority.Issued issued =
+          group != null
+              ? cluster.issue(Credentials.Subject.ofMember(name, group), Duration.ofDays(days))
+              : cluster.issue(name, Objects.requireNonNull(role), Duration.ofDays(days));
       Path made = issued.writeForPersonTo(target == null ? Path.of(name) : target);
       listRevokedNodes(made, cluster.revoked());
       out().printf("Wrote the credentials of %s to %s.%n", name, made);
@@ -192,7 +198,10 @@ public final class CredentialsCommand {
     }
   }
 
-  @Command(name = "list", description = "List the keys that the folder has certified, by which one lost certificate is revoked.")
+  @Command(
+      name = "list",
+      description =
+          "List the keys that the folder has certified, by which one lost certificate is revoked.")
   static final class ListKeys extends Subcommand {
     @Mixin FolderOption folder;
 
@@ -238,7 +247,8 @@ public final class CredentialsCommand {
     @Parameters(
         arity = "0..1",
         paramLabel = "NAME",
-        description = "The name that the credentials were issued to, or one key from `credentials list`.")
+        description =
+            "The name that the credentials were issued to, or one key from `credentials list`.")
     @Nullable String name;
 
     @Option(
@@ -289,7 +299,8 @@ public final class CredentialsCommand {
     }
 
     private void revokeOne(String name, ClientOptions options, Path own) throws IOException {
-      if (nameIn(own).equals(name) || Credentials.keyNameOf(Credentials.load(own).certificate()).equals(name)) {
+      if (nameIn(own).equals(name)
+          || Credentials.keyNameOf(Credentials.load(own).certificate()).equals(name)) {
         throw new CommandException(
             "Revoking %s would shut you out. Issue another admin's credentials, and revoke with those."
                 .formatted(name));

@@ -80,7 +80,10 @@ public final class SiteCommand {
         description = "What a new site node binds. Default: its address.")
     @Nullable String listen;
 
-    @Option(names = "--group", description = "Serve only this group, and read only its areas. Default: serve those with no group.")
+    @Option(
+        names = "--group",
+        description =
+            "Serve only this group, and read only its areas. Default: serve those with no group.")
     @Nullable String group;
 
     @Override

@@ -49,7 +49,8 @@ public final class CopyCommand extends Subcommand {
 
   @Option(
       names = "--leave-references",
-      description = "Copy even if other roots lead into the ship. They keep leading to the original.")
+      description =
+          "Copy even if other roots lead into the ship. They keep leading to the original.")
   private boolean leavesReferences;
 
   @Mixin private ConnectionOptions connection;
@@ -72,7 +73,8 @@ public final class CopyCommand extends Subcommand {
       Copier.copy(admin.database(), start, newRoot, kept);
     }
     out().println(printable("Copied %s to %s, in the area %s.".formatted(root, newRoot, area)));
-    out().println("The copy has new ids, and the original keeps the history. Work on the copy now.");
+    out()
+        .println("The copy has new ids, and the original keeps the history. Work on the copy now.");
     return 0;
   }
 

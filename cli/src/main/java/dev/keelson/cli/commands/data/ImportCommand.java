@@ -35,9 +35,9 @@ public final class ImportCommand extends Subcommand {
   private boolean replaceRoots;
 
   @Option(names = "--area", description = "Put the objects in this area. Default: in none.")
-private String area = "";
+  private String area = "";
 
-@Mixin private TransferOptions transfer;
+  @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
 
   @Override

@@ -1,7 +1,4 @@
 package dev.keelson.cli.commands.data;
-import dev.keelson.client.internal.Client;
-import dev.keelson.protocol.Ids;
-import java.util.function.LongPredicate;
 
 import static dev.keelson.cli.console.Printable.printable;
 
@@ -11,10 +8,13 @@ import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
+import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +43,8 @@ public final class RootsCommand extends Subcommand {
   }
 
   private static List<String> table(View view, Database database) {
-LongPredicate isReadable = id -> ((Client) database).session.cache().rights().mayRead(Ids.page(id));
+    LongPredicate isReadable =
+        id -> ((Client) database).session.cache().rights().mayRead(Ids.page(id));
     Map<String, Long> roots = view.roots();
     if (roots.isEmpty()) {
       return List.of("The database has no roots.");
@@ -55,7 +56,14 @@ LongPredicate isReadable = id -> ((Client) database).session.cache().rights().ma
     lines.add(row.formatted("root", "id", "type"));
     roots.forEach(
         (name, id) ->
-            lines.add(printable(row.formatted(name, id, isReadable.test(id) ? ObjectNames.typeOf(view.get(id)) : "(outside your areas)"))));
+            lines.add(
+                printable(
+                    row.formatted(
+                        name,
+                        id,
+                        isReadable.test(id)
+                            ? ObjectNames.typeOf(view.get(id))
+                            : "(outside your areas)"))));
     return lines;
   }
 }

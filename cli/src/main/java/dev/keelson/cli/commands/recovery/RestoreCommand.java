@@ -77,7 +77,9 @@ public final class RestoreCommand extends Subcommand {
       out().println("All parts are restored.");
     }
     if (!restore.areas().isEmpty()) {
-      out().println("Groups have the rights of the backup's time. Check them with `keelson area list`.");
+      out()
+          .println(
+              "Groups have the rights of the backup's time. Check them with `keelson area list`.");
     }
     RestoredNames.share(cluster, folder.get(), restore.highestNode(), restore.revoked());
     if (promote) {

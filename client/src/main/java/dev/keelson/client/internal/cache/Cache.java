@@ -1,11 +1,11 @@
 package dev.keelson.client.internal.cache;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -106,8 +106,6 @@ public final class Cache {
 
   private volatile Rights rights = Rights.FULL;
 
-  
-
   public Cache(long budgetBytes) {
     this(budgetBytes, ValueFormat.OPAQUE, () -> false);
   }
@@ -194,8 +192,6 @@ public final class Cache {
     }
     rights = later;
   }
-
-  
 
   public long identity() {
     return identity;

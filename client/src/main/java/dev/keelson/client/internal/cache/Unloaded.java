@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.cache;
-import java.util.function.LongPredicate;
 
 import dev.keelson.protocol.Ids;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +48,11 @@ public final class Unloaded {
   }
 
   void removeIf(LongPredicate test) {
-    long[] found = IntStream.range(0, pages.pageCount()).mapToLong(pages::page).filter(test).toArray();
+    long[] found =
+        IntStream.range(0, pages.pageCount()).mapToLong(pages::page).filter(test).toArray();
     for (long page : found) {
       pages.remove(Ids.of(page, 0));
     }
-    
   }
 
   /** Tells whether the page was still to be loaded. */

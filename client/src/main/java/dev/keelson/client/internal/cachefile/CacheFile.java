@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.cachefile;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
@@ -13,6 +12,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Rights;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -93,14 +93,11 @@ public final class CacheFile implements Session.Participant {
   private int roundsSinceSave;
   private int clearingsSeen;
 
+  /** Those that the file has last been held against. */
+  private Rights rightsSeen = Rights.FULL;
 
-/** Those that the file has last been held against. */
-private Rights rightsSeen = Rights.FULL;
-
-/** Whether it has the bytes of pages that may no longer be read. */
-private boolean mustCompact;
-
-
+  /** Whether it has the bytes of pages that may no longer be read. */
+  private boolean mustCompact;
 
   /** The last of the client's own commits that a synced save covers. */
   private volatile long savedEarliestView;
@@ -500,7 +497,9 @@ private boolean mustCompact;
   }
 
   private void save(Occasion occasion) throws IOException {
-    Cache cache = session.cache(); log.reopen(); forgetForbidden();
+    Cache cache = session.cache();
+    log.reopen();
+    forgetForbidden();
     if (cache != saving) {
       startAfresh(cache);
     }
@@ -520,7 +519,9 @@ private boolean mustCompact;
     }
     if (occasion == Occasion.OWN_WORK) {
       log.sync();
-    } else if (wasLastSaveComplete && mustCompact) { log.compact(); mustCompact = false;
+    } else if (wasLastSaveComplete && mustCompact) {
+      log.compact();
+      mustCompact = false;
     } else if (wasLastSaveComplete) {
       compactIfDue();
     }

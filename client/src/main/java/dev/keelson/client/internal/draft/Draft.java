@@ -249,7 +249,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
       shared.bodies.run(
           this,
           () -> {
-            body.accept(this); checkAreas(); return true;
+            body.accept(this);
+            checkAreas();
+            return true;
           });
     } catch (Throwable e) {
       // Only a nested read that the draft could not follow leaves it unconfirmed.
@@ -385,11 +387,11 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
       @Override
       public long createApart(byte[] value) {
         return createApart(value, 0);
-}
+      }
 
-@Override
-public long createApart(byte[] value, long near) {
-return place(key, value, near, () -> Draft.super.createApart(value, near));
+      @Override
+      public long createApart(byte[] value, long near) {
+        return place(key, value, near, () -> Draft.super.createApart(value, near));
       }
     };
   }
@@ -436,7 +438,8 @@ return place(key, value, near, () -> Draft.super.createApart(value, near));
       long id = key == null ? 0 : host.formerId(key);
       if (cached != null) {
         id = host.spareId();
-        areas().onSpareId(id, near); createAtSpare(id, value);
+        areas().onSpareId(id, near);
+        createAtSpare(id, value);
       } else if (id == 0) {
         id = fresh.getAsLong();
       } else {

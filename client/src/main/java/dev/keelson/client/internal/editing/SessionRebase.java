@@ -56,12 +56,17 @@ final class SessionRebase {
     Lineage lineage = skipLostPages();
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     catchUp();
-    Function<RecordedEdit, Long> seals = present.rights().isRestricted() ? Seals.keep(old, lineage::hasPageOf) : shared.runner
-            .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
-            .value();
+    Function<RecordedEdit, Long> seals =
+        present.rights().isRestricted()
+            ? Seals.keep(old, lineage::hasPageOf)
+            : shared
+                .runner
+                .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
+                .value();
     // A save by release 0.5.0 leaves no record in a backup.
     return revise(
-        lineage, edit -> isRestored && edit.evidence.run() == 0,
+        lineage,
+        edit -> isRestored && edit.evidence.run() == 0,
         (edit, isUnverified) -> seals.apply(edit));
   }
 
@@ -71,8 +76,7 @@ final class SessionRebase {
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     // Only the clash needs a seal. No save writes it.
     return revise(
-        lineage, edit -> false,
-        (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
+        lineage, edit -> false, (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
   }
 
   /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */

@@ -1,13 +1,13 @@
 package dev.keelson.client.internal.editing;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.LongUnaryOperator;
 
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.protocol.Ids;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,12 @@ final class SpareIds {
   /** The same, each in the area of the id that it replaces. */
   static LongUnaryOperator inSameArea(Transactions shared, Cache cache) {
     Map<String, LongSupplier> byArea = new HashMap<>();
-    return id -> byArea.computeIfAbsent(cache.rights().areaOf(Ids.shard(id)), area -> idsOn(() -> shared.takeEmptyPageBeside(cache, id))).getAsLong();
+    return id ->
+        byArea
+            .computeIfAbsent(
+                cache.rights().areaOf(Ids.shard(id)),
+                area -> idsOn(() -> shared.takeEmptyPageBeside(cache, id)))
+            .getAsLong();
   }
 
   private static LongSupplier idsOn(LongSupplier pages) {

@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.session;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
@@ -103,7 +102,9 @@ final class AnswerApplier {
       leases.onStamp(stamp, exchange == null ? now : exchange.sentNanos, now);
     } else if (reply instanceof Reply.Revoked notice) {
       identities.onRevoked(from.address, notice);
-    } else if (reply instanceof Reply.Scope scope) { cache.setRights(scope.rights()); } else if (reply instanceof Reply.Sites listed && failover.usesSites()) {
+    } else if (reply instanceof Reply.Scope scope) {
+      cache.setRights(scope.rights());
+    } else if (reply instanceof Reply.Sites listed && failover.usesSites()) {
       failover.onSitesListed(listed);
     } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {
       lockKeepAlive.onQuorum();
@@ -158,11 +159,13 @@ final class AnswerApplier {
     boolean isOwn = welcome.identity() == cache.identity();
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
-    
+
     if (cache.identity() != 0
-        && (missedTakeOver || hasLostCommits  || !(isOwn && welcome.trusted()))) {
+        && (missedTakeOver || hasLostCommits || !(isOwn && welcome.trusted()))) {
       cache =
-          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough()); } cache.setRights(welcome.scope().rights());
+          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
+    }
+    cache.setRights(welcome.scope().rights());
     if (cache.identity() == 0) {
       cache.moveTo(welcome.identity(), changes.epoch(), changes.through());
     }

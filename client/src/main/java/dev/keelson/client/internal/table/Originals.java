@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.table;
-import java.util.OptionalLong;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;

@@ -90,7 +90,10 @@ public record TableDefinition(
 
   /** Creates the inner objects of an empty table. {@link #createBy} completes it. */
   public static TableDefinition createParts(Transaction tx, List<IndexSpec> specs) {
-    return withEmptyTrees(tx, 0, TableFormat.TYPED,
+    return withEmptyTrees(
+        tx,
+        0,
+        TableFormat.TYPED,
         Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
   }
 
@@ -99,7 +102,8 @@ public record TableDefinition(
     return creator.create(encode(), users);
   }
 
-  static TableDefinition withEmptyTrees(Transaction tx, long table, TableFormat format, List<IndexSpec> specs) {
+  static TableDefinition withEmptyTrees(
+      Transaction tx, long table, TableFormat format, List<IndexSpec> specs) {
     return new TableDefinition(
         format,
         specs.stream()

@@ -1,6 +1,4 @@
 package dev.keelson.client.internal.table;
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.format.Membership;
@@ -10,6 +8,8 @@ import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.txn.CommitHook;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.Objects;
@@ -191,7 +191,8 @@ public final class TableHook implements CommitHook, Structures.Holder {
       byte[] before = tx.hasCreated(id) ? null : tx.replacedValue(id);
       byte[] after = write.kind() == Write.Kind.DELETE ? null : write.value();
       if (!isUndo) {
-        upkeep.checkAllowed(id, before, after, tx::hasCreated); checkIsInAreaOf(Membership.tableOf(after), id);
+        upkeep.checkAllowed(id, before, after, tx::hasCreated);
+        checkIsInAreaOf(Membership.tableOf(after), id);
       }
       upkeep.add(id, before, after);
     }
@@ -202,7 +203,8 @@ public final class TableHook implements CommitHook, Structures.Holder {
   private void checkIsInAreaOf(long table, long member) {
     Rights rights = tx.cache.rights();
     if (table != 0 && !rights.areaOf(Ids.shard(table)).equals(rights.areaOf(Ids.shard(member)))) {
-      throw new IllegalArgumentException("Object %d cannot be in Table#%d, which is in another area".formatted(member, table));
+      throw new IllegalArgumentException(
+          "Object %d cannot be in Table#%d, which is in another area".formatted(member, table));
     }
   }
 }

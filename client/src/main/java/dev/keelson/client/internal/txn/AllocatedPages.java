@@ -36,7 +36,7 @@ final class AllocatedPages {
   private final Session session;
   private final Cache cache;
   private final String area;
-private final long timeoutNanos;
+  private final long timeoutNanos;
   private final ArrayDeque<Long> empty = new ArrayDeque<>();
 
   /** This client's pages that have room and are not lent out, with the slots given out so far. */
@@ -55,13 +55,12 @@ private final long timeoutNanos;
   private long fullBatches;
   private long lastPage;
 
-  AllocatedPages(Session session, Cache cache, String area, long timeoutNanos) { this.area = area;
+  AllocatedPages(Session session, Cache cache, String area, long timeoutNanos) {
+    this.area = area;
     this.session = session;
     this.cache = cache;
     this.timeoutNanos = timeoutNanos;
   }
-
-  
 
   /**
    * A page that is empty and that nobody else will ever be given.

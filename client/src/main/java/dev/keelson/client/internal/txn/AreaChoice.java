@@ -1,13 +1,13 @@
 package dev.keelson.client.internal.txn;
-import dev.keelson.protocol.Write;
-import java.util.Arrays;
-import dev.keelson.client.Transaction;
-import dev.keelson.client.UnavailableException;
 
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.Write;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ public final class AreaChoice {
 
   private final PageMasks structures = new PageMasks();
 
-/** The area of the provisional objects, once one is chosen. */
+  /** The area of the provisional objects, once one is chosen. */
   private @Nullable String provisional;
 
   AreaChoice(Tx tx) {
@@ -122,18 +122,17 @@ public final class AreaChoice {
     }
   }
 
-  
-
   private boolean isDeleted(long id) {
-return tx.writes.get(id) instanceof Write write && write.kind() == Write.Kind.DELETE;
-}
+    return tx.writes.get(id) instanceof Write write && write.kind() == Write.Kind.DELETE;
+  }
 
-private Rights rights() {
+  private Rights rights() {
     return tx.cache.rights();
   }
 
   private boolean decides(long neighbour) {
-    long id = Math.abs(neighbour); return Ids.isValid(id) && rights().mayWrite(Ids.page(id));
+    long id = Math.abs(neighbour);
+    return Ids.isValid(id) && rights().mayWrite(Ids.page(id));
   }
 
   private boolean isOpenQuestion() {
@@ -144,7 +143,9 @@ private Rights rights() {
 
   private Set<String> changedAreas() {
     Set<String> areas = new TreeSet<>();
-    PageMasks written = new PageMasks(); written.addAll(tx.writes.ids()); written.addAll(structures);
+    PageMasks written = new PageMasks();
+    written.addAll(tx.writes.ids());
+    written.addAll(structures);
     for (int i = 0; i < written.pageCount(); i++) {
       long page = written.page(i);
       if (page != Ids.ROOT_PAGE && (written.maskOf(page) & ~unsure.maskOf(page)) != 0) {

@@ -23,12 +23,13 @@ final class Placement {
 
   private static final class Target {
     final AllocatedPages space;
-final long page;
+    final long page;
     final boolean wasEmpty;
     long takenSlots;
     long bytes;
 
-    Target(AllocatedPages space, long page, boolean wasEmpty) { this.space = space;
+    Target(AllocatedPages space, long page, boolean wasEmpty) {
+      this.space = space;
       this.page = page;
       this.wasEmpty = wasEmpty;
     }
@@ -42,7 +43,8 @@ final long page;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Map<Home, Target> overflow = new LinkedHashMap<>();
 
-  Placement(Tx tx) { this.tx = tx;
+  Placement(Tx tx) {
+    this.tx = tx;
   }
 
   boolean wasEmpty(long page) {
@@ -50,7 +52,8 @@ final long page;
     return target != null && target.wasEmpty;
   }
 
-  long apart(long neighbour, int length) { return claim(openEmptyPage(spaceNear(neighbour)), shipped(length));
+  long apart(long neighbour, int length) {
+    return claim(openEmptyPage(spaceNear(neighbour)), shipped(length));
   }
 
   /** An id close to another, which need not be an object's. */
@@ -91,10 +94,12 @@ final long page;
   }
 
   private AllocatedPages spaceNear(long neighbour) {
-return tx.shared.spaceIn(tx.cache, tx.areas().areaNear(neighbour));
-}
+    return tx.shared.spaceIn(tx.cache, tx.areas().areaNear(neighbour));
+  }
 
-private Target openEmptyPage(AllocatedPages space) { Target target = new Target(space, tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
+  private Target openEmptyPage(AllocatedPages space) {
+    Target target =
+        new Target(space, tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
     targets.put(target.page, target);
     return target;
   }

@@ -210,14 +210,18 @@ public final class Runner {
     }
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
-    Function<Tx, T> whole = new UpdateBody<T>(body); String area = null;
+    Function<Tx, T> whole = new UpdateBody<T>(body);
+    String area = null;
     try {
       for (int attempts = 1; ; attempts++) {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
         boolean wasTooLong = reserver.isTooLong();
         Tx tx = new Tx(shared, cache, present, start, mayBeLast || wasTooLong);
         tx.permit = permit;
-        tx.reserveThrough(reserver); if (area != null) { tx.areas().expect(area); }
+        tx.reserveThrough(reserver);
+        if (area != null) {
+          tx.areas().expect(area);
+        }
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refreshBy(deadline, lastReads);

@@ -1,17 +1,17 @@
 package dev.keelson.client.internal.txn;
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Rights;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.Refiller;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,7 @@ public final class Transactions {
   public final Runner runner;
   public final SavePace savePace = new SavePace();
   private final long timeoutNanos;
+
   /** The area that the program has named for new objects, or empty. */
   final String area;
 
@@ -41,7 +42,14 @@ public final class Transactions {
   private @Nullable Cache spacesOf;
 
   public Transactions(
-      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, Function<Tx, CommitHook> hooks, String area, long timeoutNanos) { this.area = area;
+      Session session,
+      Fetcher fetcher,
+      Refiller refiller,
+      WriteGuard guard,
+      Function<Tx, CommitHook> hooks,
+      String area,
+      long timeoutNanos) {
+    this.area = area;
     this.hooks = hooks;
     this.guard = guard;
     this.session = session;
@@ -76,13 +84,14 @@ public final class Transactions {
 
   /** Up to so many such pages, in a row. */
   public Reply.Allocated allocate(Cache cache, int pages) {
-    return spaceIn(cache, homeArea(cache)).allocate(new Request.Allocate(0, pages, 0, homeArea(cache)));
+    return spaceIn(cache, homeArea(cache))
+        .allocate(new Request.Allocate(0, pages, 0, homeArea(cache)));
   }
 
   /** Takes one such page, on this object's shard if that has room. */
   public void allocateNear(Cache cache, long id) {
     String its = cache.rights().areaOf(Ids.shard(id));
-spaceIn(cache, its).allocate(new Request.Allocate(id, 1, 0, its));
+    spaceIn(cache, its).allocate(new Request.Allocate(id, 1, 0, its));
   }
 
   /** How long a commit usually takes to be answered. */

@@ -76,7 +76,7 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   private long refreshedNanos;
   private @Nullable Reserver reserver;
   private @Nullable Placement placement;
-private @Nullable AreaChoice areas;
+  private @Nullable AreaChoice areas;
   private @Nullable Contention contention;
   private NodeStatus.@Nullable Releases releases;
   String message = "";
@@ -251,21 +251,25 @@ private @Nullable AreaChoice areas;
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          long id = writer.create(placement().near(near, value.length), value); areas().onCreated(id, near); return id;
+          long id = writer.create(placement().near(near, value.length), value);
+          areas().onCreated(id, near);
+          return id;
         });
   }
 
   @Override
   public long createApart(byte[] value) {
-return createApart(value, 0);
-}
+    return createApart(value, 0);
+  }
 
-@Override
-public long createApart(byte[] value, long near) {
+  @Override
+  public long createApart(byte[] value, long near) {
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          long id = writer.create(placement().apart(near, value.length), value); areas().onCreated(id, near); return id;
+          long id = writer.create(placement().apart(near, value.length), value);
+          areas().onCreated(id, near);
+          return id;
         });
   }
 
@@ -357,7 +361,8 @@ public long createApart(byte[] value, long near) {
     try {
       checkOpen();
       try {
-        checkAreas(); boolean isUnfinished = hook.hasWork(); // It may have to read.
+        checkAreas();
+        boolean isUnfinished = hook.hasWork(); // It may have to read.
         endBy(fetcher.newDeadline());
         if (isUnfinished) {
           return commitWith(hook.takeLateWrites());

@@ -22,7 +22,8 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
     }
     kept = null;
     T value = body.apply(tx);
-    tx.checkIntact(); tx.checkAreas();
+    tx.checkIntact();
+    tx.checkAreas();
     // Asking whether a write needs upkeep reads a root, which must not count as the body's read.
     if (tx.hook().mayHaveWork()) {
       CommitHook.LateWrites additions = tx.hook().takeLateWrites();

@@ -13,9 +13,9 @@ final class GuessFetching implements Fetching {
   @Override
   public List<Ask> asksFor(Cache cache, long page, long slots, long snapshot) {
     if (!cache.rights().mayRead(page)) {
-return List.of();
-}
-Page cached = cache.page(page);
+      return List.of();
+    }
+    Page cached = cache.page(page);
     List<Ask> missQueries = new ArrayList<>(2);
     MissQueries.addTracking(
         page, cached, MissQueries.unknown(cached, slots), snapshot, missQueries);

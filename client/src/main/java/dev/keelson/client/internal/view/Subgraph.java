@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.view;
-import dev.keelson.protocol.Ids;
 
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.view.BaseView.Need;
+import dev.keelson.protocol.Ids;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -40,7 +40,9 @@ final class Subgraph {
           return;
         } else if (left > 0 && object.length >= 0) {
           for (long id : references.apply(object.copyOfValue())) {
-            if (BaseView.isObject(id) && !seen.contains(id) && view.cache.rights().mayRead(Ids.page(id))) {
+            if (BaseView.isObject(id)
+                && !seen.contains(id)
+                && view.cache.rights().mayRead(Ids.page(id))) {
               seen.add(id);
               next.add(id);
             }

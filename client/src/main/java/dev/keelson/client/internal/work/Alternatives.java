@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.work;
-import dev.keelson.client.internal.txn.AreaChoice;
 
 import dev.keelson.client.Alternative;
 import dev.keelson.client.InDoubtException;
@@ -10,6 +9,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.WriteGuard;
@@ -210,7 +210,9 @@ public final class Alternatives {
 
   /** Creates an object where {@link WriteGuard} suspects one without having its value. */
   public long createAlone(Tx tx, byte[] value) {
-    long id = Ids.of(shared.takeEmptyPageBeside(cache, AreaChoice.OUTSIDE), WriteGuard.SLOT_OF_LARGE_VALUES);
+    long id =
+        Ids.of(
+            shared.takeEmptyPageBeside(cache, AreaChoice.OUTSIDE), WriteGuard.SLOT_OF_LARGE_VALUES);
     tx.createAt(id, value);
     return id;
   }

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.work;
-import dev.keelson.protocol.Rights;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.protocol.Rights;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ public final class SparePages {
   /** Null without a cache file, since no later run can then start offline. */
   private final @Nullable SparePagesFile file;
 
-private final @Nullable AreasFile areas;
+  private final @Nullable AreasFile areas;
 
   /** Null until the file has been read, or pages have been fetched. */
   private @Nullable Range range;
@@ -39,7 +39,8 @@ private final @Nullable AreasFile areas;
 
   public SparePages(Transactions shared, @Nullable Path cacheFile) {
     this.shared = shared;
-    file = cacheFile == null ? null : new SparePagesFile(cacheFile); areas = cacheFile == null ? null : new AreasFile(cacheFile);
+    file = cacheFile == null ? null : new SparePagesFile(cacheFile);
+    areas = cacheFile == null ? null : new AreasFile(cacheFile);
   }
 
   /** Also true of an earlier run's pages, which a clone of the disk may have too. */
@@ -54,7 +55,9 @@ private final @Nullable AreasFile areas;
 
   /** A page, or 0. The file says first that it is used, so that no later run takes it again. */
   public long take(Cache cache) {
-    long database = identityOf(cache); recallAreas(cache); synchronized (this) {
+    long database = identityOf(cache);
+    recallAreas(cache);
+    synchronized (this) {
       try {
         range = range != null ? range : file == null ? Range.NONE : file.read();
         long page = range.next;
@@ -79,7 +82,9 @@ private final @Nullable AreasFile areas;
     range = fetched;
     fetchedIn = cache;
     try {
-      if (file != null && areas != null) { areas.write(cache.rights()); file.write(fetched);
+      if (file != null && areas != null) {
+        areas.write(cache.rights());
+        file.write(fetched);
       }
     } catch (IOException e) {
       LOG.log(Level.WARNING, cannotKeep(), e); // Edits need none while the client is online.
@@ -90,7 +95,8 @@ private final @Nullable AreasFile areas;
     try {
       if (areas != null && cache.rights().equals(Rights.FULL)) {
         Rights known = areas.read();
-        shared.session.runInOrder(() -> cache.setRights(cache.rights().equals(Rights.FULL) ? known : cache.rights()));
+        shared.session.runInOrder(
+            () -> cache.setRights(cache.rights().equals(Rights.FULL) ? known : cache.rights()));
       }
     } catch (IOException e) {
       throw new KeelsonException(cannotKeep() + ": " + e + ". This edit was not made.", e);

@@ -176,7 +176,9 @@ class ReadGuardsTest extends ScriptedTest {
             client.fetcher,
             new Refiller(
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
-            Bookkeeping.GUARD, TableHook::new, "",
+            Bookkeeping.GUARD,
+            TableHook::new,
+            "",
             1);
     var making =
         CompletableFuture.runAsync(

@@ -1,5 +1,4 @@
 package dev.keelson.simulation.world;
-import java.util.function.LongPredicate;
 
 import dev.keelson.server.node.disk.store.Place;
 import dev.keelson.site.PageStore;
@@ -7,6 +6,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +63,11 @@ final class SiteDisk implements PageStore {
   }
 
   @Override
-public boolean containsAny(LongPredicate pages) {
-return this.pages.keySet().stream().mapToLong(PageStore::pageOf).anyMatch(pages);
-}
+  public boolean containsAny(LongPredicate pages) {
+    return this.pages.keySet().stream().mapToLong(PageStore::pageOf).anyMatch(pages);
+  }
 
-@Override
+  @Override
   public boolean isBusy() {
     return isHung;
   }

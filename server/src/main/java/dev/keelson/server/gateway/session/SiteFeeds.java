@@ -84,7 +84,7 @@ public final class SiteFeeds {
     }
     if (!feed.ledger().sites().equals(sites)) {
       sites = feed.ledger().sites();
-      
+
       for (Session session :
           sessions.all().stream().filter(one -> one.open && !releases.isOutdated(one)).toList()) {
         session.link.send(new Answer(0, null, new Reply.Sites(sitesFor(session, feed.ledger()))));

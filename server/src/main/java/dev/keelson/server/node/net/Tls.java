@@ -49,7 +49,9 @@ public final class Tls {
           Principal.Role.READER,
           "writer",
           Principal.Role.WRITER,
-          "group", Principal.Role.WRITER, "admin",
+          "group",
+          Principal.Role.WRITER,
+          "admin",
           Principal.Role.ADMIN,
           "node",
           Principal.Role.ADMIN);
@@ -184,14 +186,16 @@ public final class Tls {
     Principal.Role role = Objects.requireNonNull(ROLES.get(subject.kind()));
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     var certificate = (X509Certificate) session.getPeerCertificates()[0];
-long named = Credentials.databaseOf(certificate);
+    long named = Credentials.databaseOf(certificate);
     return new Principal(
         subject.name(),
         role,
         subject.kind().equals("site"),
         otherDatabaseOf(channel, database),
         named != 0 && named == database,
-        isWithinMachine(channel.remoteAddress(), channel.localAddress()), subject.group(), Credentials.keyNameOf(certificate));
+        isWithinMachine(channel.remoteAddress(), channel.localAddress()),
+        subject.group(),
+        Credentials.keyNameOf(certificate));
   }
 
   /** A machine that calls one of its own addresses does so from that address. */

@@ -1,6 +1,6 @@
 package dev.keelson.client.internal.editing.log;
-import dev.keelson.client.AccessDeniedException;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.format.SealFormat;
@@ -73,7 +73,9 @@ public final class Seals {
         .orElse(0);
   }
 
-  /** For a group, which cannot write the directory of {@link #adopt}: all copies keep their seals. */
+  /**
+   * For a group, which cannot write the directory of {@link #adopt}: all copies keep their seals.
+   */
   public static Function<RecordedEdit, Long> keep(EditLog log, LongPredicate isUsable) {
     if (!log.edits().stream().allMatch(edit -> isUsable.test(edit.evidence.seal()))) {
       throw new AccessDeniedException(
