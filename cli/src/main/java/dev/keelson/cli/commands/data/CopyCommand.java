@@ -14,6 +14,7 @@ import dev.keelson.protocol.Rights;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,14 +92,14 @@ public final class CopyCommand extends Subcommand {
   }
 
   private void checkNothingIsStranded(Snapshot view, Copier.Shared kept) {
-    if (!leavesReferences
-        && Copier.findReferenceInto(view, root, kept).orElse(null)
-            instanceof Copier.Reference found) {
+    Optional<Copier.Reference> found =
+        leavesReferences ? Optional.empty() : Copier.findReferenceInto(view, root, kept);
+    if (found.isPresent()) {
       throw new CommandException(
           ("Nothing was copied. The root %s leads to object %d, which would be copied, and would"
                   + " go on leading to the original. If that is a catalogue's, give --share."
                   + " Otherwise remove the reference, or give --leave-references.")
-              .formatted(found.root(), found.object()));
+              .formatted(found.get().root(), found.get().object()));
     }
   }
 }
