@@ -39,6 +39,8 @@ This was the hard part. `tx.create(part)` needs an id at once, before the transa
 | Refuse whenever an area is changed | Every tool of the firm would need a change |
 | **The one area that the transaction changes** | Chosen. The id is provisional, and is checked when the body ends. An update then runs again. An edit cannot, so it is refused if its reads misled |
 
+An independent model tester found that a new object under a new root went into the area, if the transaction also changed that. Roots now count as outside.
+
 What remains: an object that is created alone, and linked by a later transaction, stays outside. That fails closed.
 
 ## Withdrawal

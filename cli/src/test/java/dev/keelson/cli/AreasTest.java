@@ -110,6 +110,15 @@ class AreasTest extends RestoreFixture {
                     }))
         .isInstanceOf(KeelsonException.class)
         .hasMessageContaining("several areas");
+    assertThatThrownBy(
+            () ->
+                firm.write(
+                    tx -> {
+                      tx.setRoot(
+                          Root.of("estimate", Part.class), tx.create(new Part("classified")));
+                      ferry(tx).weight().add(tx, 1);
+                    }))
+        .hasMessageContaining("several areas");
   }
 
   @Test
@@ -129,6 +138,7 @@ class AreasTest extends RestoreFixture {
             () -> yard.read(view -> view.get(frigate)),
             () -> yard.write(tx -> tx.removeRoot(FRIGATE)),
             () -> yard.lock(frigate),
+            () -> yard.watch(frigate, _ -> {}),
             () -> yard.claim("mine", frigate),
             () -> yard.history().undo(both),
             () -> yard.alternative("mine").write("x", tx -> addMember(tx, "x")))) {
@@ -141,6 +151,26 @@ class AreasTest extends RestoreFixture {
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, "--root=ferry", as(bob)).succeeds();
     assertThat(Files.readString(export)).contains("ferry").doesNotContain("classified");
+  }
+
+  @Test
+  void groupUndoesAndExportsBesideTheFirmsAlternativesAndReferences() throws IOException {
+    Ref<Part> secret = firm.update(tx -> tx.create(new Part("classified")));
+    firm.write(tx -> ferry(tx).loose().add(tx, secret));
+    try (ObjectEditingSession alternative = firm.alternative("classified")) {
+      alternative.write("member", tx -> addMember(tx, "classified"));
+    }
+    Keelson yard = open(bob);
+
+    yard.history().undo(yard.write(tx -> addMember(tx, "mistake")));
+
+    for (List<String> selection : List.of(List.<String>of(), List.of("--root=ferry"))) {
+      Path export = scratch.resolve("export" + selection.size() + ".jsonl");
+      Run run = keelson("export", export, selection, as(bob));
+      run.succeeds();
+      assertThat(run.err()).contains("other types or areas (1)");
+      assertThat(Files.readString(export)).contains("keel").doesNotContain("classified", "mistake");
+    }
   }
 
   @Test

@@ -96,8 +96,13 @@ public final class Rights {
 
   /** The refusal of a query for a page that the group may not read. */
   public Reply.Refused denialOf(PageQuery query) {
-    return denial(
-        Ids.of(query.page(), Long.numberOfTrailingZeros(query.mask()) % Ids.SLOTS), Right.READ);
+    long first = Ids.of(query.page(), 0);
+    return query.wantsOneSlot()
+        ? denial(first + Long.numberOfTrailingZeros(query.mask()), Right.READ)
+        : new Reply.Refused(
+            Reply.Reason.DENIED,
+            "The group %s may not read the objects %d to %d"
+                .formatted(group, first, first + Ids.SLOTS - 1));
   }
 
   private static boolean isIn(BitSet shards, long page) {

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -217,6 +218,18 @@ public record ClusterFolder(Path path) {
         .map(line -> List.of(line.split("\t", -1)))
         .filter(row -> row.size() == 4)
         .toList();
+  }
+
+  /** The node here whose certificate has this key, if any has. */
+  public OptionalInt nodeWithKey(String key) throws IOException {
+    for (int node : key.startsWith(Credentials.KEY_PREFIX) ? nodes() : List.<Integer>of()) {
+      Path file = configFile(node).resolveSibling("credentials").resolve("cert.pem");
+      if (Files.exists(file)
+          && Credentials.keyNameOf(CertificateAuthority.readCertificate(file)).equals(key)) {
+        return OptionalInt.of(node);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   private Path keysFile() {

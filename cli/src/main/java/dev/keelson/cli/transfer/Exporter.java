@@ -4,6 +4,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.view.BaseView;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ public final class Exporter {
    * What was exported.
    *
    * @param plainObjects those written as bytes, in which import cannot find and change ids
-   * @param leftOut the objects that are referred to and exist, but are of another type
+   * @param leftOut the objects that are referred to and exist, but are of another type or area
    * @param omissions a sentence for each thing that an import of the file will not bring back
    */
   public record Result(
@@ -141,7 +142,7 @@ public final class Exporter {
   private void writeDeleted(LineWriter writer, IdSet written, IdSet otherTypes, IdSet referenced) {
     referenced.forEach(
         id -> {
-          if (otherTypes.contains(id)) {
+          if (otherTypes.contains(id) || !BaseView.mayRead(snapshot, id)) {
             leftOut++;
           } else if (!written.contains(id)) {
             try {

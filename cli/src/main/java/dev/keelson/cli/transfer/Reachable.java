@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -31,6 +32,7 @@ final class Reachable {
     found = new IdSet(scratch);
     followed = new IdSet(scratch);
     queue = scratch.longs();
+    var _ = snapshot.version(start); // It throws if this is denied.
     add(start);
     for (long next = 0; next < queue.size(); ) {
       long[] batch =
@@ -88,7 +90,7 @@ final class Reachable {
   }
 
   private void add(long id) {
-    if (Ids.isValid(id) && followed.add(id)) {
+    if (Ids.isValid(id) && BaseView.mayRead(snapshot, id) && followed.add(id)) {
       found.add(id);
       queue.add(id);
     }

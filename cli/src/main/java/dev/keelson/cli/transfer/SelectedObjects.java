@@ -12,6 +12,7 @@ import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
@@ -52,6 +53,7 @@ final class SelectedObjects {
     String root = selection.root();
     if (root == null) {
       roots = new LinkedHashMap<>(snapshot.roots());
+      roots.values().removeIf(id -> !BaseView.mayRead(snapshot, id));
       IdSet unfinished = new IdSet(scratch);
       for (ImportJournal journal : ImportJournal.all(database, snapshot)) {
         if (journal.addUnfinished(snapshot, unfinished)) {

@@ -205,6 +205,7 @@ final class ClientHistory implements History {
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    roots.values().removeIf(id -> !reads.cache().rights().mayRead(Ids.page(id)));
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());

@@ -14,6 +14,7 @@ import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.ledger.RequestRights;
+import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Principal;
 import java.util.Arrays;
 import java.util.List;
@@ -66,13 +67,14 @@ final class RestrictedLink implements ClientLink {
       case Reply.MustReserve must -> ifReadable(Arrays.stream(must.held().toArray()), reply);
       case Reply.Claims claims ->
           new RequestRights(rights()).check(claims.objects(), Right.READ) == null
-              ? reply
+              ? new Reply.Claims(
+                  claims.claims().stream().map(this::shownOf).toList(), claims.objects())
               : denial();
+      case Reply.Refused refused -> Claim.withoutName(refused);
       case Reply.Described all -> shownOf(all);
       case Reply.Done _,
           Reply.Welcome _,
           Reply.Scope _,
-          Reply.Refused _,
           Reply.Committed _,
           Reply.MustWait _,
           Reply.Fenced _,
@@ -128,6 +130,14 @@ final class RestrictedLink implements ClientLink {
         List.of(),
         all.mirrors(),
         all.scope());
+  }
+
+  /** The name of another's claim may tell of other ships. */
+  private Reply.ClaimSummary shownOf(Reply.ClaimSummary claim) {
+    return claim.holder().equals(link.principal().name())
+        ? claim
+        : new Reply.ClaimSummary(
+            claim.number(), claim.holder(), "", 0, claim.remainingMillis(), claim.brokenBy());
   }
 
   private static boolean isOfLog(Version version) {

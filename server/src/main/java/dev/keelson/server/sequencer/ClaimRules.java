@@ -87,7 +87,7 @@ final class ClaimRules {
   static @Nullable Refused checkUnclaimed(Ledger ledger, String name, long[] ids) {
     for (long id : ids) {
       if (ledger.claims().on(id) instanceof Claim claim && !claim.holder().equals(name)) {
-        return claimed(id, claim);
+        return claim.refusalFor(id);
       }
     }
     return null;
@@ -160,7 +160,7 @@ final class ClaimRules {
         return new Refused(Reason.INVALID, "Object " + id + " is not in this database");
       } else if (ledger.claims().on(id) instanceof Claim other
           && other.number() != claim.number()) {
-        return claimed(id, other);
+        return other.refusalFor(id);
       } else if (ledger.locks().holderAgainst(0, id) instanceof String holder
           && !holder.equals(claim.holder())) {
         return Validator.locked(id, holder);
@@ -182,13 +182,6 @@ final class ClaimRules {
         claim.objects().size(),
         claim.expiryMillis() - timeMillis,
         claim.brokenBy());
-  }
-
-  private static Refused claimed(long id, Claim claim) {
-    return new Refused(
-        Reason.LOCKED,
-        "Object %s is claimed by %s, as \"%s\" (claim %s)"
-            .formatted(id, claim.holder(), claim.name(), claim.number()));
   }
 
   private static Refused limit(String who, int claims, int pages) {

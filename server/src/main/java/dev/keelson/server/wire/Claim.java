@@ -1,6 +1,7 @@
 package dev.keelson.server.wire;
 
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,25 @@ public record Claim(
     long expiryMillis,
     ObjectSet objects,
     @Nullable String brokenBy) {
+  private static final String BEFORE_NAME = ", as \"";
+
   public boolean stands() {
     return brokenBy == null;
+  }
+
+  /** The refusal of another client's change to one of its objects. */
+  public Reply.Refused refusalFor(long id) {
+    return new Reply.Refused(
+        Reply.Reason.LOCKED,
+        "Object %s is claimed by %s%s%s\" (claim %s)"
+            .formatted(id, holder, BEFORE_NAME, name, number));
+  }
+
+  /** Such a refusal, for a client that may not know the claim's name. Any other stays as it is. */
+  public static Reply.Refused withoutName(Reply.Refused refusal) {
+    int name = refusal.message().indexOf(BEFORE_NAME);
+    return refusal.reason() == Reply.Reason.LOCKED && name >= 0
+        ? new Reply.Refused(refusal.reason(), refusal.message().substring(0, name))
+        : refusal;
   }
 }

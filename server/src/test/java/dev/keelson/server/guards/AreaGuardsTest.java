@@ -146,11 +146,15 @@ class AreaGuardsTest {
 
   @Test
   void claimOnAnotherAreaIsNotShown() {
-    var take = new ClaimCall.Take(new TxId(firm.id, 9, 1), SECRET, 60_000, ObjectSet.of(other));
-    long claim = ((Reply.Claims) firm.ask(new Request.Claims(take))).claims().getFirst().number();
+    var take =
+        new ClaimCall.Take(new TxId(admin.id, 9, 1), SECRET, 60_000, ObjectSet.of(ship, other));
+    long claim = ((Reply.Claims) admin.ask(new Request.Claims(take))).claims().getFirst().number();
 
     assertRefused(member.ask(new Request.Claims(new ClaimCall.Show(claim))), Reason.DENIED);
     assertRefused(member.ask(new Request.Claims(new ClaimCall.After(0, false))), Reason.DENIED);
+    assertThat(member.ask(new Request.Claims(new ClaimCall.On(ship))))
+        .isInstanceOf(Reply.Claims.class);
+    assertRefused(member.ask(member.transaction(put(ship, "x"))), Reason.LOCKED);
   }
 
   @Test

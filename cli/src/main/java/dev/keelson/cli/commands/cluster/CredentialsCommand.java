@@ -307,6 +307,15 @@ public final class CredentialsCommand {
       }
       ClusterFolder issuer = folder.get();
       boolean checked = issuer.listsNames() && issuer.hasIssued(own);
+      if (name.startsWith(Credentials.KEY_PREFIX)
+          && !name.matches(Credentials.KEY_PREFIX + "[0-9a-f]{16}")) {
+        throw misuse("A key is key: and 16 digits, as `credentials list` shows it");
+      } else if (issuer.nodeWithKey(name).isPresent()) {
+        throw new CommandException(
+            "That key is a node's. Revoke its name, node-"
+                + issuer.nodeWithKey(name).getAsInt()
+                + ".");
+      }
       if (checked && !unlisted && !noted && !issuer.knows(name)) {
         throw new CommandException(
             "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
@@ -314,6 +323,11 @@ public final class CredentialsCommand {
       }
       Reply.Described database = revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
+      if (name.startsWith(Credentials.KEY_PREFIX) && !issuer.knows(name)) {
+        out()
+            .println(
+                "That shuts out a workstation's key. If it is a node's, revoke the node's name.");
+      }
       SecondSiteNews.ofRevocation(options, out());
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");

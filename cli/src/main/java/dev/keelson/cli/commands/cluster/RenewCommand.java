@@ -73,6 +73,10 @@ final class RenewCommand extends Subcommand {
       Credentials.Subject holder = holderOf(target);
       if (host != null && (!holder.isNode() || targets.size() > 1)) {
         throw misuse("--host goes with the credentials of one node");
+      } else if (cluster.hasRevoked(
+          Credentials.keyNameOf(
+              CertificateAuthority.readCertificate(target.resolve("cert.pem"))))) {
+        throw new CommandException("The key of " + target + " was revoked. Issue new credentials.");
       } else if (!cluster.hasRevoked(holder.name())) {
         due.add(target);
       } else if (holder.isNode() && targets.size() > 1) {

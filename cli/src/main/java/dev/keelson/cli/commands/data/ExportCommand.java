@@ -107,7 +107,7 @@ public final class ExportCommand extends Subcommand {
     if (result.leftOut() > 0) {
       err()
           .printf(
-              "They refer to objects of other types (%,d), so import will refuse this file by itself.%n",
+              "They refer to objects of other types or areas (%,d), so import will refuse this file by itself.%n",
               result.leftOut());
     }
     return 0;

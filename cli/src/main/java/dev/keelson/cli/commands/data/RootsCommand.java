@@ -8,8 +8,7 @@ import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.Client;
-import dev.keelson.protocol.Ids;
+import dev.keelson.client.internal.view.BaseView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,15 +35,14 @@ public final class RootsCommand extends Subcommand {
           }
         }
       } else {
-        database.read(view -> table(view, database)).forEach(out()::println);
+        database.read(RootsCommand::table).forEach(out()::println);
       }
     }
     return 0;
   }
 
-  private static List<String> table(View view, Database database) {
-    LongPredicate isReadable =
-        id -> ((Client) database).session.cache().rights().mayRead(Ids.page(id));
+  private static List<String> table(View view) {
+    LongPredicate isReadable = id -> BaseView.mayRead(view, id);
     Map<String, Long> roots = view.roots();
     if (roots.isEmpty()) {
       return List.of("The database has no roots.");

@@ -10,6 +10,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -182,7 +183,8 @@ public final class Upkeep {
   static void noteTable(Transaction tx) {
     if (tx.root(ROOT).isEmpty()) {
       ReservedRoots.allowIn(tx);
-      tx.setRoot(ROOT, tx.create(TableForms.installed().encodeUsers(List.of())));
+      tx.setRoot(
+          ROOT, tx.create(TableForms.installed().encodeUsers(List.of()), AreaChoice.OUTSIDE));
     }
   }
 

@@ -148,7 +148,7 @@ public final class AreaChoice {
     written.addAll(structures);
     for (int i = 0; i < written.pageCount(); i++) {
       long page = written.page(i);
-      if (page != Ids.ROOT_PAGE && (written.maskOf(page) & ~unsure.maskOf(page)) != 0) {
+      if ((written.maskOf(page) & ~unsure.maskOf(page)) != 0) {
         areas.add(rights().areaOf(Ids.shardOfPage(page)));
       }
     }

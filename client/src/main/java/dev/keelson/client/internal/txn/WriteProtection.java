@@ -72,6 +72,7 @@ final class WriteProtection {
   }
 
   private @Nullable String ownerOf(long id) {
-    return guard.ownerOf(id, view.allRoots(), committed::read);
+    return guard.ownerOf(
+        id, view.allRoots(), other -> BaseView.mayRead(view, other) ? committed.read(other) : null);
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
@@ -87,6 +88,11 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
 
   /** Points the cursor at the object as this view sees it. */
   public abstract void locate(long id, Need need);
+
+  /** Whether the client of one of the library's views may read this object. */
+  public static boolean mayRead(View view, long id) {
+    return !(view instanceof BaseView own) || own.cache.rights().mayRead(Ids.page(id));
+  }
 
   /** Whether an application's object can have this id. Any other id reads as absent. */
   public static boolean isObject(long id) {
@@ -249,6 +255,10 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   public final Map<String, Long> roots() {
     Map<String, Long> roots = allRoots();
     roots.keySet().removeIf(Roots::isHidden);
+    // A group has no use for the library's own records, which it cannot read.
+    roots
+        .entrySet()
+        .removeIf(root -> ReservedRoots.contains(root.getKey()) && !mayRead(this, root.getValue()));
     return Collections.unmodifiableMap(roots);
   }
 

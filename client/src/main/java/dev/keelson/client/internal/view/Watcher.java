@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Watch.Change;
 import dev.keelson.client.internal.cache.Cache;
@@ -97,6 +98,8 @@ final class Watcher {
 
   /** Whether {@link #indexed} has all the {@link #objects}. */
   private boolean followsAll = true;
+
+  private boolean isDenied;
 
   Watcher(
       Session session,
@@ -197,6 +200,12 @@ final class Watcher {
     wantedBytes = 0;
     try {
       report(collect(afresh));
+      isDenied = false;
+    } catch (AccessDeniedException e) {
+      LOG.log(
+          isDenied ? Level.DEBUG : Level.WARNING,
+          "A watch reports nothing while it is denied: " + e.getMessage());
+      isDenied = true;
     } catch (KeelsonException | IllegalStateException e) {
       LOG.log(Level.DEBUG, "A watch will try again", e);
     } finally {

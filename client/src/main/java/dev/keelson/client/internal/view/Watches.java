@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Watch;
@@ -8,6 +9,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.lang.System.Logger.Level;
@@ -78,6 +80,15 @@ public final class Watches implements Session.Participant {
       boolean withParts,
       long since,
       Consumer<List<Watch.Change>> listener) {
+    for (int i = 0; i < objects.pageCount(); i++) {
+      if (!cache.rights().mayRead(objects.page(i))) {
+        throw new AccessDeniedException(
+            cache
+                .rights()
+                .denialOf(new PageQuery(objects.page(i), objects.mask(i), 0, true))
+                .message());
+      }
+    }
     Watcher watcher =
         new Watcher(
             session,
@@ -266,7 +277,11 @@ public final class Watches implements Session.Participant {
     if (!gatewayTold && !toldSinceTick) {
       gatewayTold = true;
       toldSinceTick = true;
-      long[] pages = byPage.keySet().stream().mapToLong(page -> page).toArray();
+      long[] pages =
+          byPage.keySet().stream()
+              .mapToLong(page -> page)
+              .filter(session.cache().rights()::mayRead)
+              .toArray();
       session.post(
           new Request.Watch(ObjectSet.ofPages(pages, session.cache().watched::slots)),
           reply -> gatewayTold &= reply instanceof Reply.Done);
