@@ -50,6 +50,9 @@ A site node erases its whole cache.
 
 After a real restore, a group's session file keeps its own seals and writes no directory. If a seal's shard is gone, the file is refused with its edits kept.
 
+The tester also found that a restore or take-over can lose a shard, whose number the next area then gets. A session's unsaved objects were saved there, for another group to read.
+Shard numbers are dense, so they cannot leap. Each area now notes when its shards were opened, and an edit that is older by a leap of commit numbers gives its objects new ids.
+
 ## Site nodes
 
 A workstation trusts what a site node shows, and a subcontractor holds its own site node's key. So the gateway lists to each session only the site nodes of its group. The group is in the certificate too: a restore forgets sites, and adding one again must not widen it.

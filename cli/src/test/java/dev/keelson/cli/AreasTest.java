@@ -216,6 +216,33 @@ class AreasTest extends RestoreFixture {
   }
 
   @Test
+  void unsavedObjectNeverGoesToTheAreaThatGotItsLostShard() throws IOException {
+    Path edits = scratch.resolve("edits");
+    Path file = backup(cluster);
+    area("create", "navy").succeeds();
+    try (Keelson navy = Keelson.connect(cluster.options().withArea("navy"));
+        ObjectEditingSession session = navy.edit(edits)) {
+      session.write("new", tx -> tx.create(new Part("classified")));
+    }
+    cluster = restored(cluster, file);
+    area("create", "barge").succeeds();
+    area("grant", "barge", "yard", "read").succeeds();
+    area("create", "navy").succeeds();
+
+    try (ObjectEditingSession session = open(cluster.options().withArea("navy")).edit(edits)) {
+      session.clashes().forEach(session::keepMine);
+      session.save();
+    }
+
+    Path all = scratch.resolve("all.jsonl");
+    Path seen = scratch.resolve("seen.jsonl");
+    keelson("export", all, cluster.at()).succeeds();
+    keelson("export", seen, as(bob)).succeeds();
+    assertThat(all).content().contains("\"tag\":\"classified\"");
+    assertThat(seen).content().doesNotContain("classified");
+  }
+
+  @Test
   void offlineEditCreatesNothingInTheWrongArea() {
     ClientOptions laptop =
         cluster.options().withCacheFile(scratch.resolve("cache")).withTimeout(BRIEF);

@@ -128,7 +128,8 @@ class DataCommandsTest {
     String file = folder.resolve("out.jsonl").toString();
     assertThat(run(1, "export", "--type=pipe", file)).contains("type \"pipe\"", "Deck, Pipe");
     assertThat(run(1, "export", "--csv", file)).contains("--type");
-    assertThat(run(0, "export", "--type=Deck", file)).contains("2 objects", "other types or areas (3)");
+    assertThat(run(0, "export", "--type=Deck", file))
+        .contains("2 objects", "other types or areas (3)");
     run(1, "import", file);
     assertThat(run(0, "export", "--force", "--type=Pipe", "--root=a", file)).contains("2 objects");
     assertThat(run(0, "export", "--force", "--type=Pipe", file))

@@ -30,7 +30,14 @@ public record Areas(List<Area> all) {
 
   public record Grant(String group, Right right) {}
 
-  public record Area(String name, List<Integer> shards, List<Grant> grants) {
+  /** One of an area's shards, and the newest commit when it was opened. */
+  public record Shard(int number, long openedAt) {}
+
+  public record Area(String name, List<Shard> opened, List<Grant> grants) {
+    public List<Integer> shards() {
+      return opened.stream().map(Shard::number).toList();
+    }
+
     public Right rightOf(String group) {
       return grants.stream()
           .filter(grant -> grant.group.equals(group) || grant.group.equals(EVERYONE))
@@ -39,8 +46,8 @@ public record Areas(List<Area> all) {
           .orElse(Right.NONE);
     }
 
-    public Area withShard(int shard) {
-      return new Area(name, Stream.concat(shards.stream(), Stream.of(shard)).toList(), grants);
+    public Area withShard(Shard shard) {
+      return new Area(name, Stream.concat(opened.stream(), Stream.of(shard)).toList(), grants);
     }
 
     /** With this grant in place of the group's last. */
@@ -48,7 +55,7 @@ public record Areas(List<Area> all) {
       Stream<Grant> others = grants.stream().filter(other -> !other.group.equals(grant.group));
       return new Area(
           name,
-          shards,
+          opened,
           Stream.concat(others, Stream.of(grant))
               .filter(one -> one.right != Right.NONE)
               .sorted(Comparator.comparing(Grant::group))
@@ -83,7 +90,7 @@ public record Areas(List<Area> all) {
             .map(
                 area ->
                     new Area(
-                        area.name, area.shards, List.of(new Grant(group, area.rightOf(group)))))
+                        area.name, area.opened, List.of(new Grant(group, area.rightOf(group)))))
             .toList());
   }
 }

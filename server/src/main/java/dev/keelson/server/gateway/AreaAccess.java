@@ -40,7 +40,10 @@ final class AreaAccess {
   Reply.@Nullable Refused check(Session session, Request request) {
     catchUp();
     if (session.link.principal().isRestricted()) {
-      return new RequestRights(rightsOf(session)).check(request);
+      return knowsAreas(session)
+          ? new RequestRights(rightsOf(session)).check(request)
+          : new Reply.Refused(
+              Reply.Reason.DENIED, "A group needs a client of " + WITH_AREAS + " or later");
     }
     return !seen.isEmpty()
             && request instanceof Request.Commit commit

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Area;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -117,7 +118,12 @@ final class PageAllocator {
     boolean isOpened = openShard();
     if (isOpened) {
       speculative.log(
-          new Command.SetAreas(ledger.areas().with(area.withShard(editor.shardCount() - 1))));
+          new Command.SetAreas(
+              ledger
+                  .areas()
+                  .with(
+                      area.withShard(
+                          new Areas.Shard(editor.shardCount() - 1, ledger.commitNumber())))));
     }
     return isOpened;
   }

@@ -93,7 +93,9 @@ final class FileBinding {
       return true;
     }
     long epoch = state.position().epoch();
-    return log.newIds().allMatch(Lineage.ask(state.shared, state.log.cache)::hasPageOf)
+    Lineage lineage = Lineage.ask(state.shared, state.log.cache);
+    return log.newIds().allMatch(lineage::hasPageOf)
+        && lineage.takenByAreas(log).pageCount() == 0
         && (stored.stream().allMatch(each -> each.epoch() == epoch)
             || !state.shared.runner.read(log.cache, view -> Seals.haveMoved(view, log)));
   }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -123,13 +124,18 @@ final class SessionRebase {
       Predicate<RecordedEdit> mayBeSaved,
       BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
+    PageMasks taken = lineage.takenByAreas(old);
     ObjectSet moved =
         ObjectSet.of(
             LongStream.concat(writableIds(), keyedIds())
-                .filter(id -> !lineage.hasPageOf(id))
+                .filter(id -> !lineage.hasPageOf(id) || taken.contains(id))
                 .toArray());
+    LongUnaryOperator inSameArea = SpareIds.inSameArea(shared, present);
+    LongSupplier atHome = SpareIds.fromCluster(shared, present);
     formerIds.addAll(moved);
-    Renumbering moves = Renumbering.ofUncommitted(moved, SpareIds.inSameArea(shared, present));
+    Renumbering moves =
+        Renumbering.ofUncommitted(
+            moved, id -> taken.contains(id) ? atHome.getAsLong() : inSameArea.applyAsLong(id));
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     boolean mayHoldMovedId = false;
     catchUp();
