@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Restore {
   public static final String UNFINISHED = ReservedRoots.UNFINISHED_RESTORE;
 
-  /** More commits than the original can plausibly have made since its backup. */
-  private static final long SKIPPED_COMMITS = 1_000_000_000;
+  
 
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
@@ -236,7 +235,7 @@ public final class Restore {
   }
 
   private long lowestLeap() {
-    return Math.min(contents().header().commitNumber() + SKIPPED_COMMITS, highestLeap());
+    return Math.min(contents().header().commitNumber() + Limits.COMMITS_SINCE_BACKUP, highestLeap());
   }
 
   /** A take-over may have moved the original past the first such range. */

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.editing;
+import dev.keelson.protocol.Limits;
 
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -64,7 +65,7 @@ record Lineage(Reply.Described database) {
         .forEach(
             area -> area.opened().forEach(shard -> openedAt.put(shard.number(), shard.openedAt())));
     for (RecordedEdit edit : openedAt.isEmpty() ? List.<RecordedEdit>of() : log.edits()) {
-      long farLater = edit.objects.snapshot() + TakeOver.FEWEST_SKIPPED / 2;
+      long farLater = edit.objects.snapshot() + Limits.COMMITS_SINCE_BACKUP / 2;
       LongStream.concat(
               LongStream.of(edit.objects.created().toArray()),
               edit.creations.byKey().values().stream().mapToLong(id -> id))
