@@ -4,9 +4,11 @@ import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.SnapshotAssembler;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A follower's state for one leader: takes its entries, and works out what to acknowledge. */
 final class Follower {
@@ -45,6 +47,9 @@ final class Follower {
    * it.
    */
   private long admitIndex = Long.MAX_VALUE;
+
+  /** A snapshot that has arrived, and that the node may not take yet. */
+  @Nullable LogSnapshot deferred;
 
   Follower(int leader, RaftLog log) {
     this.leader = leader;
