@@ -51,8 +51,10 @@ public final class Limits {
   /** Every such start is below this number. */
   public static final long HIGHEST_START_PAGE = 1L << 33;
 
-/** More commits than a database can plausibly have made since its backup. A restore skips them. */
-public static final long COMMITS_SINCE_BACKUP = 1_000_000_000;
+  /**
+   * More commits than a database can plausibly have made since its backup. A restore skips them.
+   */
+  public static final long COMMITS_SINCE_BACKUP = 1_000_000_000;
 
   /** More pages than a shard can plausibly have handed out since a backup or a restore. */
   public static final long PAGES_SINCE_BACKUP = 1L << 26;

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Restore {
   public static final String UNFINISHED = ReservedRoots.UNFINISHED_RESTORE;
 
-  
-
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
 
@@ -235,7 +233,8 @@ public final class Restore {
   }
 
   private long lowestLeap() {
-    return Math.min(contents().header().commitNumber() + Limits.COMMITS_SINCE_BACKUP, highestLeap());
+    return Math.min(
+        contents().header().commitNumber() + Limits.COMMITS_SINCE_BACKUP, highestLeap());
   }
 
   /** A take-over may have moved the original past the first such range. */

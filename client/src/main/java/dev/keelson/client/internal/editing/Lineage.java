@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.editing;
-import dev.keelson.protocol.Limits;
 
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -8,9 +7,9 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.TakeOver;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
