@@ -7,12 +7,14 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,11 +109,14 @@ final class RemoteBody {
         return Commit.NONE;
       }
     }
-    return db.read(
+    Function<ObjectView, Long> body =
         view -> {
           serve(view);
           return Commit.NONE;
-        });
+        };
+    return current.has("maxAgeMillis")
+        ? db.readRecent(Duration.ofMillis(current.number("maxAgeMillis")), body)
+        : db.read(body);
   }
 
   private void serveUpdate(ObjectTransaction tx) {
