@@ -4,6 +4,7 @@ import static dev.keelson.cli.console.Printable.printable;
 
 import dev.keelson.cli.commands.cluster.AddMirrorCommand;
 import dev.keelson.cli.commands.cluster.AddNodeCommand;
+import dev.keelson.cli.commands.cluster.AreaCommand;
 import dev.keelson.cli.commands.cluster.CredentialsCommand;
 import dev.keelson.cli.commands.cluster.DrainNodeCommand;
 import dev.keelson.cli.commands.cluster.InitCommand;
@@ -80,6 +81,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       SessionsCommand.class,
       CredentialsCommand.class,
+      AreaCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,
       SiteCommand.class,

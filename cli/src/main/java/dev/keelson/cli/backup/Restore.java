@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
@@ -37,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restore {
   public static final String UNFINISHED = ReservedRoots.UNFINISHED_RESTORE;
-
-  /** More commits than the original can plausibly have made since its backup. */
-  private static final long SKIPPED_COMMITS = 1_000_000_000;
 
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
@@ -91,6 +89,11 @@ public final class Restore {
   /** The names that the original had revoked at its last backup. */
   public List<String> revoked() {
     return contents().preamble().revoked();
+  }
+
+  /** As they were at the last backup. */
+  public Areas areas() {
+    return contents().preamble().areas();
   }
 
   private Contents contents() {
@@ -230,7 +233,8 @@ public final class Restore {
   }
 
   private long lowestLeap() {
-    return Math.min(contents().header().commitNumber() + SKIPPED_COMMITS, highestLeap());
+    return Math.min(
+        contents().header().commitNumber() + Limits.COMMITS_SINCE_BACKUP, highestLeap());
   }
 
   /** A take-over may have moved the original past the first such range. */
@@ -286,6 +290,9 @@ public final class Restore {
       long next = nextPages.get(shard);
       // A shard that had not chosen its start may have chosen any since.
       admin.provision(shard, next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next);
+    }
+    if (!areas().isEmpty()) {
+      admin.restoreAreas(areas());
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -103,6 +104,8 @@ public final class Cache {
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
 
+  private volatile Rights rights = Rights.FULL;
+
   public Cache(long budgetBytes) {
     this(budgetBytes, ValueFormat.OPAQUE, () -> false);
   }
@@ -174,6 +177,20 @@ public final class Cache {
   /** Whether it replaced a cache whose history it shares up to a take-over. */
   public boolean followsTakeOver() {
     return sharedThrough != Long.MAX_VALUE;
+  }
+
+  /** As the cluster last told them. Needs no lock. */
+  public Rights rights() {
+    return rights;
+  }
+
+  /** Erases the pages that these do not allow. None of those may be tracked. */
+  public void setRights(Rights later) {
+    if (later.isRestricted()) {
+      pages.all().stream().filter(page -> !later.mayRead(page.id)).toList().forEach(store::drop);
+      unloaded.removeIf(page -> !later.mayRead(page));
+    }
+    rights = later;
   }
 
   public long identity() {

@@ -178,6 +178,7 @@ class ReadGuardsTest extends ScriptedTest {
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
             Bookkeeping.GUARD,
             TableHook::new,
+            "",
             1);
     var making =
         CompletableFuture.runAsync(
