@@ -1,5 +1,6 @@
 package dev.keelson.cli.backup;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
@@ -57,6 +58,7 @@ public final class Backup {
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, Section.Part.WHOLE);
+        checkSeesAll(admin);
         Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null && backup.continues(begun, ledger)) {
@@ -111,6 +113,7 @@ public final class Backup {
       try (Snapshot snapshot = admin.database().history().asOf(commit);
           BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, earlier, part);
+        checkSeesAll(admin);
         Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null
@@ -121,6 +124,12 @@ public final class Backup {
         }
         return backup.start(snapshot);
       }
+    }
+  }
+
+  private static void checkSeesAll(AdminClient admin) {
+    if (admin.describe().scope().rights().isRestricted()) {
+      throw new AccessDeniedException("A group may not take a backup. It can export its areas");
     }
   }
 
@@ -211,7 +220,8 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
+            ledger.scope().areas());
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
@@ -23,6 +24,7 @@ import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Rights;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -148,7 +150,7 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    CommitRecord record = new CommitLogReader(reads).record(commit);
+    CommitRecord record = wholeRecord(reads, commit);
     Function<Tx, Boolean> undo =
         UndoPlan.of(
             commit,
@@ -168,7 +170,7 @@ final class ClientHistory implements History {
     long objects = 0;
     long bytes = 0;
     for (long commit : commits.reversed()) {
-      CommitRecord record = new CommitLogReader(reads).record(commit);
+      CommitRecord record = wholeRecord(reads, commit);
       Map<Long, Change> whole = new HashMap<>();
       List<Change> changes = new ArrayList<>();
       for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
@@ -203,6 +205,7 @@ final class ClientHistory implements History {
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    roots.values().removeIf(id -> !reads.cache().rights().mayRead(Ids.page(id)));
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
@@ -227,6 +230,18 @@ final class ClientHistory implements History {
     forEachChange(reads, commit, ids, keeper, keep);
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return ChangeList.inOrder(changes);
+  }
+
+  /** Undoing only the part that a group can see would leave a state that nobody made. */
+  private static CommitRecord wholeRecord(PastReads reads, long commit) {
+    CommitRecord record = new CommitLogReader(reads).record(commit);
+    Rights rights = reads.cache().rights();
+    if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
+      throw new AccessDeniedException(
+          "Commit %d changed objects outside the areas of the group %s"
+              .formatted(commit, rights.group()));
+    }
+    return record;
   }
 
   private static long[] changedBy(CommitRecord record) {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -57,14 +58,15 @@ final class SessionRebase {
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     catchUp();
     Function<RecordedEdit, Long> seals =
-        shared
-            .runner
-            .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
-            .value();
+        present.rights().isRestricted()
+            ? Seals.keep(old, lineage::hasPageOf)
+            : shared
+                .runner
+                .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
+                .value();
     // A save by release 0.5.0 leaves no record in a backup.
     return revise(
         lineage,
-        unusedIds,
         edit -> isRestored && edit.evidence.run() == 0,
         (edit, isUnverified) -> seals.apply(edit));
   }
@@ -75,10 +77,7 @@ final class SessionRebase {
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     // Only the clash needs a seal. No save writes it.
     return revise(
-        lineage,
-        unusedIds,
-        edit -> false,
-        (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
+        lineage, edit -> false, (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
   }
 
   /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */
@@ -122,17 +121,21 @@ final class SessionRebase {
    */
   private EditLog revise(
       Lineage lineage,
-      LongSupplier unusedIds,
       Predicate<RecordedEdit> mayBeSaved,
       BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
+    PageMasks taken = lineage.takenByAreas(old);
     ObjectSet moved =
         ObjectSet.of(
             LongStream.concat(writableIds(), keyedIds())
-                .filter(id -> !lineage.hasPageOf(id))
+                .filter(id -> !lineage.hasPageOf(id) || taken.contains(id))
                 .toArray());
+    LongUnaryOperator inSameArea = SpareIds.inSameArea(shared, present);
+    LongSupplier atHome = SpareIds.fromCluster(shared, present);
     formerIds.addAll(moved);
-    Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
+    Renumbering moves =
+        Renumbering.ofUncommitted(
+            moved, id -> taken.contains(id) ? atHome.getAsLong() : inSameArea.applyAsLong(id));
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     boolean mayHoldMovedId = false;
     catchUp();
