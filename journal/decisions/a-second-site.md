@@ -95,7 +95,7 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 
 ## Not built
 
-- New mirrors fetch the history one shard and one checkpoint at a time, four at once, and each mirror from the main site. That is bound by round trips: by arithmetic, a week of 190 shards takes about two days at 80 ms.
+- An independent model tester saw wiped nodes take 45 to 78 s to fetch a history of 25,000 small commits and 210 baselines, 60 ms away, after several take-overs. The cause is not traced. We guessed a round trip for each checkpoint, but in the simulation 480 checkpoints took 4 s, and 300 baselines 8 s.
 - A mirror that refuses a workstation does not name the main site, so a program that starts must have been given both.
 - [Some sites](catching-up-in-two-groups.md) still cannot take over while they copy after a long outage.
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.

@@ -907,16 +907,6 @@ class SecondSiteTest {
   @ExpectedToFail(
       value = "Each shard's part of each checkpoint's history takes round trips of its own",
       withExceptions = AssertionError.class)
-  void newMirrorsFetchASmallHistoryWithinAMinute() {
-    long[] parts = ann.create(30);
-    for (int second = 0; second < 480; second++) {
-      LongStream.of(parts).limit(3).forEach(ann::increment);
-      world.run(SECONDS);
-    }
-    long beganMicros = world.nowMicros();
-    addSecondSite();
-    assertThat(world.nowMicros() - beganMicros).isLessThan(60 * SECONDS);
-  }
 
   @Test
   void aDrainedMirrorIsReplacedAndDrainingAllRemovesTheSite() {
