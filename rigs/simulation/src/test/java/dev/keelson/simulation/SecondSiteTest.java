@@ -907,7 +907,6 @@ class SecondSiteTest {
   @ExpectedToFail(
       value = "Each shard's part of each checkpoint's history takes round trips of its own",
       withExceptions = AssertionError.class)
-
   @Test
   void aDrainedMirrorIsReplacedAndDrainingAllRemovesTheSite() {
     addSecondSite();
