@@ -904,10 +904,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each shard's part of each checkpoint's history takes round trips of its own",
-      withExceptions = AssertionError.class)
-  @Test
   void aDrainedMirrorIsReplacedAndDrainingAllRemovesTheSite() {
     addSecondSite();
     sites.addMirror();
