@@ -158,7 +158,7 @@ final class Run {
 
   /** Whether the cache could take its index, and push out no other. */
   boolean indexFitsInCache() {
-    return indexes.whole().fits(RunIndex.heapBytes(place.blocks()));
+    return indexes.whole().fits(RunIndex.mostHeapBytes(place.blocks()));
   }
 
   /** By block, the digests that a {@link MappedReader} has made. They never displace an index. */
@@ -182,7 +182,7 @@ final class Run {
     if (index == null) {
       index = indexOnce();
       partReads = 0;
-      cached.put(index, RunIndex.heapBytes(index.blocks()));
+      cached.put(index, index.heapBytes());
     }
     return index;
   }

@@ -1,11 +1,11 @@
 package dev.keelson.server.node.disk.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Kind;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -19,12 +19,12 @@ final class RunIndex {
   static final int BLOCK_BYTES = 3 * Long.BYTES + Character.BYTES;
 
   /** The index of a page that a run lacks. */
-  static final RunIndex EMPTY = new RunIndex(0);
+  static final RunIndex EMPTY = new Builder().endingAt(0);
 
   /** What a block has for each object beside its value. */
   static final int OBJECT_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
 
-  private static final int OVERHEAD_BYTES = 208;
+  private static final int OVERHEAD_BYTES = 320;
   private static final int SHORT_RUN_BLOCKS = 64;
 
   /** A block, as the writer describes it. */
@@ -37,16 +37,46 @@ final class RunIndex {
     }
   }
 
-  // A block's numbers lie side by side, so that a read finds them in one cache line. The first is
-  // its offset times the pages of an extent, plus its page.
-  private static final int MASK = 1;
-  private static final int NEWEST = 2;
-  private static final int ENTRY_LONGS = 3;
+  /** Gathers the blocks in order. */
+  private static final class Builder {
+    final LongArrayList pages = new LongArrayList();
+    final LongArrayList offsets = new LongArrayList();
+    final LongArrayList maskCodes = new LongArrayList();
+    final LongArrayList newest = new LongArrayList();
+    final LongArrayList masks = new LongArrayList();
+
+    void add(long offset, long mask, long newestNumber, int page) {
+      boolean isOneSlot = Long.bitCount(mask) == 1;
+      if (!isOneSlot && (masks.isEmpty() || masks.topLong() != mask)) {
+        masks.add(mask);
+      }
+      maskCodes.add(isOneSlot ? Long.numberOfTrailingZeros(mask) : Ids.SLOTS + masks.size() - 1);
+      pages.add(page);
+      offsets.add(offset);
+      newest.add(newestNumber);
+    }
+
+    RunIndex endingAt(long offset) {
+      offsets.add(offset);
+      return new RunIndex(this);
+    }
+  }
+
+  private static final int PAGE = 0;
+  private static final int OFFSET = 1;
+  private static final int MASK_CODE = 2;
+  private static final int NEWEST = 3;
+
+  /** What a block's row and its mask can take. Most take a third of that. */
+  private static final int MOST_BLOCK_BYTES = 28;
 
   private final int blocks;
 
-  /** One more offset follows the last block's numbers, to end it. */
-  private final long[] entries;
+  /** A row for each block, and one more whose offset ends the last. */
+  private final PackedRows rows;
+
+  /** Those of several slots. A mask's code is its only slot, or else 64 plus its place here. */
+  private final long[] masks;
 
   /**
    * For each 64 pages, a mask of those that have blocks and then the first such block. Most runs of
@@ -54,10 +84,16 @@ final class RunIndex {
    */
   private final long[] groups;
 
-  private RunIndex(int blocks) {
+  private RunIndex(Builder all) {
+    blocks = all.pages.size();
+    rows = new PackedRows(all.pages, all.offsets, all.maskCodes, all.newest);
+    masks = all.masks.toLongArray();
     groups = new long[groupLongs(blocks)];
-    this.blocks = blocks;
-    entries = new long[blocks * ENTRY_LONGS + 1];
+    for (int block = groups.length == 0 ? -1 : blocks - 1; block >= 0; block--) {
+      int group = page(block) / Long.SIZE * 2;
+      groups[group] |= 1L << page(block);
+      groups[group + 1] = block;
+    }
   }
 
   static RunIndex read(Table table, Place place) throws UnusableFolderException {
@@ -65,48 +101,41 @@ final class RunIndex {
   }
 
   static RunIndex decode(byte[] bytes, Place place) {
-    RunIndex index = new RunIndex(place.blocks());
+    Builder index = new Builder();
     if (place.kind() == Kind.FORMAT_3) {
-      index.decodeFormat3(ByteBuffer.wrap(bytes).order(Table.ORDER), place.indexOffset());
-    } else {
-      IndexEntries stored =
-          new IndexEntries(bytes, bytes.length - Table.CHECKSUM_BYTES, place.offset(), 0, 0);
-      for (int block = 0; stored.next(); block++) {
-        index.set(block, stored.offset(), stored.mask(), stored.newest(), stored.page());
+      ByteBuffer in = ByteBuffer.wrap(bytes).order(Table.ORDER);
+      for (int block = 0; block < place.blocks(); block++) {
+        index.add(in.getLong(), in.getLong(), in.getLong(), in.getChar());
       }
-      index.setEnd(stored.endOffset());
+      return index.endingAt(place.indexOffset());
     }
-    for (int block = index.groups.length == 0 ? -1 : index.blocks() - 1; block >= 0; block--) {
-      int group = index.page(block) / Long.SIZE * 2;
-      index.groups[group] |= 1L << index.page(block);
-      index.groups[group + 1] = block;
+    IndexEntries stored =
+        new IndexEntries(bytes, bytes.length - Table.CHECKSUM_BYTES, place.offset(), 0, 0);
+    while (stored.next()) {
+      index.add(stored.offset(), stored.mask(), stored.newest(), stored.page());
     }
-    return index;
+    return index.endingAt(stored.endOffset());
   }
 
   /** An index of only one page's blocks. */
   static RunIndex ofPage(IndexEntries stored, int page) {
-    List<Block> found = new ArrayList<>();
-    long offset = 0;
+    Builder index = new Builder();
+    long end = 0;
     while (stored.next() && stored.page() <= page) {
       if (stored.page() == page) {
-        offset = found.isEmpty() ? stored.offset() : offset;
-        int length = (int) (stored.endOffset() - stored.offset());
-        found.add(new Block(page, length, stored.mask(), stored.newest()));
+        index.add(stored.offset(), stored.mask(), stored.newest(), page);
+        end = stored.endOffset();
       }
     }
-    RunIndex index = new RunIndex(found.size());
-    for (int at = 0; at < found.size(); at++) {
-      Block block = found.get(at);
-      index.set(at, offset, block.mask, block.newest, page);
-      offset += block.length;
-    }
-    index.setEnd(offset);
-    return index;
+    return index.endingAt(end);
   }
 
-  static long heapBytes(int blocks) {
-    return OVERHEAD_BYTES + ((long) blocks * ENTRY_LONGS + groupLongs(blocks)) * Long.BYTES;
+  static long mostHeapBytes(int blocks) {
+    return OVERHEAD_BYTES + (long) blocks * MOST_BLOCK_BYTES + (long) groupLongs(blocks) * Long.BYTES;
+  }
+
+  long heapBytes() {
+    return OVERHEAD_BYTES + rows.bytes() + (long) (masks.length + groups.length) * Long.BYTES;
   }
 
   int blocks() {
@@ -114,7 +143,7 @@ final class RunIndex {
   }
 
   long offset(int block) {
-    return entries[block * ENTRY_LONGS] / Run.EXTENT_PAGES;
+    return rows.get(block, OFFSET);
   }
 
   /** It is 0 if all the block's objects were deleted by one commit, its newest. */
@@ -129,12 +158,13 @@ final class RunIndex {
   }
 
   long mask(int block) {
-    return entries[block * ENTRY_LONGS + MASK];
+    int code = (int) rows.get(block, MASK_CODE);
+    return code < Ids.SLOTS ? 1L << code : masks[code - Ids.SLOTS];
   }
 
   /** The highest commit number in the block, so that checking a cached page needs no read. */
   long newest(int block) {
-    return entries[block * ENTRY_LONGS + NEWEST];
+    return rows.get(block, NEWEST);
   }
 
   long newest() {
@@ -143,7 +173,7 @@ final class RunIndex {
 
   /** Counted from the start of the extent. */
   int page(int block) {
-    return (int) entries[block * ENTRY_LONGS] & (Run.EXTENT_PAGES - 1);
+    return (int) rows.get(block, PAGE);
   }
 
   /** The first block of this page or of a later one, or else the number of blocks. */
@@ -179,22 +209,5 @@ final class RunIndex {
 
   private static int groupLongs(int blocks) {
     return blocks <= SHORT_RUN_BLOCKS ? 0 : Run.EXTENT_PAGES / Long.SIZE * 2;
-  }
-
-  private void decodeFormat3(ByteBuffer in, long endOffset) {
-    for (int block = 0; block < blocks(); block++) {
-      set(block, in.getLong(), in.getLong(), in.getLong(), in.getChar());
-    }
-    setEnd(endOffset);
-  }
-
-  private void setEnd(long offset) {
-    entries[blocks * ENTRY_LONGS] = offset * Run.EXTENT_PAGES;
-  }
-
-  private void set(int block, long offset, long mask, long newest, int page) {
-    entries[block * ENTRY_LONGS] = offset * Run.EXTENT_PAGES + page;
-    entries[block * ENTRY_LONGS + MASK] = mask;
-    entries[block * ENTRY_LONGS + NEWEST] = newest;
   }
 }
