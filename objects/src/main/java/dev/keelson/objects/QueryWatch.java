@@ -153,6 +153,7 @@ final class QueryWatch<T> {
     reported = answer.versions;
     reportedBy = answer.view;
     if (isFirst || !gone.isEmpty() || !answer.changed.isEmpty()) {
+      ((Attempt.Watching) database).onReporting(answer.view);
       listener.accept(new Matches<>(answer.changed, gone, null));
     }
   }
