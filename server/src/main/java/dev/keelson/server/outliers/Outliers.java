@@ -42,6 +42,8 @@ public final class Outliers {
   /** Such a wait is reported even if every node has it. */
   private static final long HUNG_DISK_MICROS = 3_000_000;
 
+  private static final int FEW_OUTLIERS = 8;
+
   private static final long SLOW_EVACUATION_MICROS = 200_000;
   private static final long ORDERLY_EVACUATION_MICROS = 2_000_000;
 
@@ -111,7 +113,7 @@ public final class Outliers {
 
   public void tick() {
     if (prober.tick() instanceof Vitals vitals) {
-      if (prober.arePeersOverloaded()) {
+      if (prober.arePeersOverloaded() || areManySlow()) {
         judge.onOverload(context.now());
       }
       judge.review(vitals, prober.ofPeers(), leads(), context.now());
@@ -260,6 +262,12 @@ public final class Outliers {
       case DISK -> own.value() > STUCK_DISK_MICROS ? SLOW_EVACUATION_MICROS : 0;
       default -> SLOW_EVACUATION_MICROS;
     };
+  }
+
+  /** Each node sees only four peers, and so not that a large cluster has a common cause. */
+  private boolean areManySlow() {
+    return current.values().stream().filter(one -> one.reason() != Reason.SILENT).count()
+        > Math.max(FEW_OUTLIERS, feed.ledger().topology().nodes().size() / 10);
   }
 
   /** Whether most nodes are sound. Otherwise moving work would only move the trouble. */

@@ -1,5 +1,7 @@
 package dev.keelson.server.replication;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
@@ -28,61 +30,20 @@ final class Leader {
   /** A follower that lags the others' answers by this much is said to be silent. */
   private static final long SILENT_MICROS = 300_000;
 
-  /** A learner that has not answered for this long may have lost its relay. */
-  private static final long RELAYED_SILENCE_MICROS = 150_000;
-
   /** Followers answer a new leader only once its term is on their disks. */
   private static final long FIRST_ANSWER_MICROS = 700_000;
 
   /** A follower is silent while it installs a snapshot. */
   private static final long INSTALL_MICROS = 2_000_000;
 
-  /** What the leader knows of one incarnation of another node. */
-  private static final class Progress {
-
-    /** The incarnation's random id, or 0 until it has answered. */
-    long boot;
-
-    /** The index of the next entry to send. {@code match < next <= log.lastIndex() + 1}. */
-    long next;
-
-    /** The highest index up to which it has this leader's log on disk. It never falls. */
-    long match;
-
-    /**
-     * Whether the place where the logs agree is being searched for. It is sent no entries
-     * meanwhile.
-     */
-    boolean probing;
-
-    /** Whether it is at the second site. */
-    boolean isMirror;
-
-    /** As it last said. While it is, it counts in no majority unless it has re-formed the group. */
-    boolean rejoining = true;
-
-    /** The marker that this incarnation must hold before it counts, or 0. */
-    long admitIndex;
-
-    /** The commit index in the last message to it. */
-    long sentCommit;
-
-    /** When the next heartbeat is due, on the monotonic clock. */
-    long heartbeatMicros = Long.MIN_VALUE;
-
-    /** When it last answered, on the monotonic clock, or 0. */
-    long heardMicros;
-
-    /** The same on the clock of {@link ElectionBackoff}. */
-    long heardAt = Long.MIN_VALUE;
-  }
-
   private final CoreContext context;
   private final RaftLog log;
   private final StateMachine machine;
   private final ElectionBackoff backoff;
   private final SnapshotSender snapshots;
-  private final FeedRelay relay;
+
+  /** The last is the second site's. */
+  private final List<FeedRelay> groups;
 
   /** The incarnations whose votes re-formed the group. They count although they are rejoining. */
   private final Set<Long> reformers;
@@ -111,7 +72,7 @@ final class Leader {
     this.log = log;
     this.machine = machine;
     this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
-    this.relay = new FeedRelay(context);
+    this.groups = Stream.generate(() -> new FeedRelay(context)).limit(FeedRelay.GROUPS + 1).toList();
     this.reformers = reformers;
     this.backoff = backoff;
     this.startMicros = context.now();
@@ -296,30 +257,46 @@ final class Leader {
    */
   void replicate(long commitIndex) {
     snapshots.flush();
-    long now = context.now();
     List<Integer> voters = log.voters();
     followers.forEach(
         (node, progress) -> {
-          if (progress.next <= log.baseIndex()) {
-            progress.probing = true;
-          }
-          long last = voters.contains(node) ? log.lastIndex() : commitIndex;
-          while (!progress.probing
-              && progress.next <= last
-              && log.weightBetween(progress.match, progress.next - 1)
-                  < RaftLimits.APPEND_WINDOW_BYTES) {
-            List<LogEntry> entries = log.entriesFrom(progress.next, RaftLimits.APPEND_BYTES);
-            int count = (int) Math.min(entries.size(), last - progress.next + 1);
-            send(node, progress, entries.subList(0, count), commitIndex, now);
-          }
-          boolean news =
-              !progress.probing && progress.sentCommit < Math.min(commitIndex, progress.next - 1);
-          if (news || now >= progress.heartbeatMicros) {
-            send(node, progress, List.of(), commitIndex, now);
+          progress.probing |= progress.next <= log.baseIndex();
+          FeedRelay group = groups.get(progress.isMirror ? FeedRelay.GROUPS : node % FeedRelay.GROUPS);
+          if (!mayBeRelayed(node, progress) || !group.take(node, progress, log)) {
+            long last = progress.probing ? 0 : voters.contains(node) ? log.lastIndex() : commitIndex;
+            sendDue(progress, progress.match, last, commitIndex,
+                entries -> send(node, progress, progress.next - 1, entries, commitIndex));
           }
         });
+    for (FeedRelay group : groups) {
+      if (group.begin(commitIndex)) {
+        sendDue(group, group.bestMatch(), commitIndex, commitIndex,
+            entries -> group.send(message(group.next - 1, entries, commitIndex, 0, 0)));
+        group.end((node, progress, previous) -> send(node, progress, previous, List.of(), commitIndex));
+      }
+    }
     lastAppend = null;
-    relay.flush();
+  }
+
+  /** Sends the entries up to the last that fit the window, or else any news or heartbeat. */
+  private void sendDue(
+      Cursor cursor, long held, long last, long commitIndex, Consumer<List<LogEntry>> send) {
+    long now = context.now();
+    while (true) {
+      List<LogEntry> entries = List.of();
+      if (cursor.next <= last
+          && log.weightBetween(held, cursor.next - 1) < RaftLimits.APPEND_WINDOW_BYTES) {
+        entries = log.entriesFrom(cursor.next, RaftLimits.APPEND_BYTES);
+        entries = entries.subList(0, (int) Math.min(entries.size(), last - cursor.next + 1));
+      } else if (now < cursor.heartbeatMicros
+          && cursor.sentCommit >= Math.min(Math.min(commitIndex, last), cursor.next - 1)) {
+        return;
+      }
+      send.accept(entries);
+      cursor.next += entries.size();
+      cursor.sentCommit = commitIndex;
+      cursor.heartbeatMicros = now + RaftLimits.HEARTBEAT_MICROS;
+    }
   }
 
   private void backUp(int node, Progress progress, long next) {
@@ -334,42 +311,37 @@ final class Leader {
   }
 
   private void send(
-      int node, Progress progress, List<LogEntry> entries, long commitIndex, long now) {
-    long previous = Math.max(progress.next - 1, log.baseIndex());
+      int node, Progress progress, long previous, List<LogEntry> entries, long commitIndex) {
     long admitBoot = progress.rejoining && progress.admitIndex != 0 ? progress.boot : 0;
+    long admitIndex = admitBoot == 0 ? 0 : progress.admitIndex;
+    context.send(node, message(previous, entries, commitIndex, admitBoot, admitIndex));
+  }
+
+  private Append message(
+      long previous, List<LogEntry> entries, long commitIndex, long admitBoot, long admitIndex) {
+    long kept = Math.max(previous, log.baseIndex());
     Append append =
         new Append(
             machine.identity(),
             log.term(),
-            previous,
-            log.termAt(previous),
+            kept,
+            log.termAt(kept),
             entries,
             commitIndex,
             admitBoot,
-            admitBoot == 0 ? 0 : progress.admitIndex,
+            admitIndex,
             log.voterChanges());
     // The host encodes a message once if several nodes in a row are sent that very object.
     append = lastAppend != null && append.equals(lastAppend) ? lastAppend : append;
     lastAppend = append;
-    if (isRelayed(node, progress, now)) {
-      relay.add(node, progress.isMirror, append);
-    } else {
-      context.send(node, append);
-    }
-    progress.next += entries.size();
-    progress.sentCommit = commitIndex;
-    progress.heartbeatMicros = now + RaftLimits.HEARTBEAT_MICROS;
+    return append;
   }
 
-  /**
-   * Only a learner that is keeping up, and that no workstations wait for, relays or is relayed to.
-   */
-  private boolean isRelayed(int node, Progress progress, long now) {
+  /** Only a learner that counts, and that no workstations wait for, relays or is relayed to. */
+  private boolean mayBeRelayed(int node, Progress progress) {
     return (progress.isMirror || followers.size() >= FeedRelay.GROUPS + log.voters().size())
         && !progress.probing
         && !progress.rejoining
-        && progress.heardMicros > now - RELAYED_SILENCE_MICROS
-        && !context.avoids(node)
         && !context.roster().contains(node)
         && !log.voters().contains(node);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.wire.PeerMessage.Append;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +44,34 @@ class RelayTest {
     group.propose(1, "b");
     assertThat(group.text(54)).isEqualTo("ab");
     assertThat(group.sent(Relay.class, 22, 54)).isNotEmpty();
+  }
+
+  @Test
+  void learnersThatAllAnswerLateAreSentNoMoreCopies() {
+    RaftGroup group = RaftGroup.of(5, 95);
+    var late = group.hold(sent -> sent.from() > 5 && sent.to() == 1);
+    group.run(500);
+    group.forgetSent();
+    for (int entry = 0; entry < 6; entry++) {
+      group.propose(1, "a");
+      group.run(100);
+    }
+    late.release();
+    group.run(100);
+
+    assertThat(IntStream.rangeClosed(1, 100)).allMatch(node -> group.text(node).length() == 6);
+    assertThat(IntStream.rangeClosed(6, 100).boxed().flatMap(node -> group.sent(Append.class, 1, node).stream()))
+        .allMatch(append -> append.entries().isEmpty());
+  }
+
+  @Test
+  void aLearnerThatItsRelayCannotReachIsCaughtUpByTheLeader() {
+    RaftGroup group = RaftGroup.of(5, 60);
+    var _ = group.hold(Relay.class, ANY, 22);
+    group.propose(1, "a");
+    group.run(400);
+
+    assertThat(group.text(22)).isEqualTo("a");
   }
 
   @Test
