@@ -51,6 +51,7 @@ class PageReadTest {
 
   @Test
   void everyLookupFindsWhatTheModelHas() throws Exception {
+    shrinkCache();
     for (int round = 1; round <= 12; round++) {
       NavigableMap<Long, Row> rows = new TreeMap<>();
       for (int i = random.nextInt(1 << round); i >= 0; i--) {
@@ -114,6 +115,17 @@ class PageReadTest {
   }
 
   @Test
+  void theIndexOfScatteredChangesTakesUnderTwelveBytesForEach() throws Exception {
+    NavigableMap<Long, Row> rows = new TreeMap<>();
+    while (rows.size() < 1200) {
+      rows.put(random.nextLong(Run.firstIdOf(1)), new Row(random.nextInt(1, 1 << 18), 400));
+    }
+    write(rows);
+
+    assertThat(store.snapshot().stack(0).getFirst().index().heapBytes()).isLessThan(12L * rows.size());
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void aPageIsReadWithoutTheLargeValuesThatItWithholds() throws Exception {
     NavigableMap<Long, Row> rows = new TreeMap<>();
@@ -133,6 +145,7 @@ class PageReadTest {
 
   @Test
   void damageToAPartOfAnIndexIsNeverServed() throws Exception {
+    shrinkCache();
     NavigableMap<Long, Row> rows = new TreeMap<>();
     for (long page = 0; page < 4 * Run.EXTENT_PAGES; page++) {
       rows.put(Ids.of(page, 0), new Row(1, random.nextInt(20)));
@@ -145,6 +158,12 @@ class PageReadTest {
     }
     assertThatThrownBy(() -> store.snapshot().read(new Lookup(3L * Run.EXTENT_PAGES, 1, 0, false)))
         .hasMessageContaining("the checksum is wrong");
+  }
+
+  /** For stores of a few extents. */
+  private void shrinkCache() throws IOException {
+    store.close();
+    store = ObjectStore.open(new DiskReads(), folder, new StoreLimits(128 << 10, 1 << 20, 64));
   }
 
   private void write(NavigableMap<Long, Row> rows) throws Exception {
