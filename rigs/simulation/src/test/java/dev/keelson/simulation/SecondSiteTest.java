@@ -572,11 +572,7 @@ class SecondSiteTest {
         });
     assertThat(ann.read(counter)).isEqualTo(1);
     ann.increment(other);
-    // An idle client takes 4.5 s to notice the silence, and then tries the nodes in a random order.
-    for (int i = 0; i < 80 && ben.call(db -> db.stats().reconnects()) == 0; i++) {
-      world.run(100 * MILLIS);
-    }
-    world.run(500 * MILLIS);
+    world.run(5 * SECONDS);
 
     assertThat(watched).endsWith(2, 1);
     ben.call(

@@ -249,7 +249,9 @@ final class Failover {
   /** Judges the connection. Returns it if it has lasted through the tick, and otherwise null. */
   @Nullable Connection tick() {
     Connection current = guard.current();
-    if (current == null || !current.open) {
+    if (hearsSession()) {
+      secondSite.stop();
+    } else {
       secondSite.tick();
     }
     if (current == null) {
@@ -366,8 +368,12 @@ final class Failover {
     }
   }
 
+  private boolean hearsSession() {
+    return guard.isOpen() && !liveness.isSilent();
+  }
+
   private void onSecondSiteServing(String address, Reply.Welcome welcome) {
-    if (!guard.isOpen() && handshake.isOwn(welcome)) {
+    if (!hearsSession() && handshake.isOwn(welcome)) {
       closeStandby();
       dials.reset();
       gateways.setMirrors(welcome.mirrors());

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * While the client has no session, asks the second site now and then whether it has become the main
+ * While the client has no session, or a silent one, asks the second site now and then whether it has become the main
  * one. It does so beside the attempts to reach the main site, and so holds none of them up.
  *
  * <p>The client's lock guards it.
@@ -45,7 +45,7 @@ final class SecondSiteProbe {
     this.onServing = onServing;
   }
 
-  /** For each tick without a session. */
+  /** For each such tick. */
   void tick() {
     long now = dialer.platform.nanoTime();
     if (!isSearching) {
@@ -62,7 +62,9 @@ final class SecondSiteProbe {
 
   void stop() {
     isSearching = false;
-    List.copyOf(asked.keySet()).forEach(this::end);
+    if (!asked.isEmpty()) {
+      List.copyOf(asked.keySet()).forEach(this::end);
+    }
   }
 
   /** Returns whether it was being asked. */
