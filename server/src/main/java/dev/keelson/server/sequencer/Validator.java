@@ -39,6 +39,9 @@ final class Validator {
       objection = ledger.clients().outcome(commit.id());
     }
     if (objection == null) {
+      objection = ledger.checkStillAllowed(commit, request.name());
+    }
+    if (objection == null) {
       objection = ledger.clients().checkRoomFor(commit.id());
     }
     if (objection == null) {

@@ -8,12 +8,14 @@ import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.console.SecondSiteNews;
+import dev.keelson.cli.console.TextTable;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Parameters;
     description = "Issue, renew and revoke the identities of workstations and people.",
     subcommands = {
       CredentialsCommand.Issue.class,
+      CredentialsCommand.ListKeys.class,
       RenewCommand.class,
       RenewCommand.Authority.class,
       CredentialsCommand.Revoke.class
@@ -107,8 +111,13 @@ public final class CredentialsCommand {
         description = "Who it is for, as others will see it.")
     String name;
 
-    @Option(names = "--role", required = true, description = "reader, writer or admin.")
-    CertificateAuthority.Role role;
+    @Option(names = "--role", description = "reader, writer or admin, for the whole database.")
+    CertificateAuthority.@Nullable Role role;
+
+    @Option(
+        names = "--group",
+        description = "In place of --role: only what `keelson area grant` gives this group.")
+    @Nullable String group;
 
     @Option(
         names = "--out",
@@ -122,14 +131,21 @@ public final class CredentialsCommand {
     @Override
     public Integer call() throws IOException {
       ClusterFolder cluster = folder.get();
-      if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
+      if ((role == null) == (group == null)) {
+        throw misuse("Give either --role or --group");
+      } else if (group != null && (!Areas.isValidName(group) || group.equals(Areas.EVERYONE))) {
+        throw misuse("A group's name has " + Areas.NAME_RULE + ", and is not " + Areas.EVERYONE);
+      } else if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
         throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
       } else if (target == null && !name.matches("\\w[\\w.@-]*")) {
         throw misuse("This name is no good for a folder, so give --out");
       } else if (cluster.hasRevoked(name)) {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
-      CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
+      CertificateAuthority.Issued issued =
+          group != null
+              ? cluster.issue(Credentials.Subject.ofMember(name, group), Duration.ofDays(days))
+              : cluster.issue(name, Objects.requireNonNull(role), Duration.ofDays(days));
       Path made = issued.writeForPersonTo(target == null ? Path.of(name) : target);
       listRevokedNodes(made, cluster.revoked());
       out().printf("Wrote the credentials of %s to %s.%n", name, made);
@@ -183,8 +199,30 @@ public final class CredentialsCommand {
   }
 
   @Command(
+      name = "list",
+      description =
+          "List the keys that the folder has certified, by which one lost certificate is revoked.")
+  static final class ListKeys extends Subcommand {
+    @Mixin FolderOption folder;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFolder cluster = folder.get();
+      cluster.requireSecured();
+      List<List<String>> rows = new ArrayList<>();
+      rows.add(List.of("KEY", "NAME", "ROLE", "ISSUED", "STATE"));
+      for (List<String> key : cluster.keys()) {
+        boolean isRevoked = cluster.hasRevoked(key.get(0)) || cluster.hasRevoked(key.get(1));
+        rows.add(Stream.concat(key.stream(), Stream.of(isRevoked ? "revoked" : "issued")).toList());
+      }
+      TextTable.print(rows, out());
+      return 0;
+    }
+  }
+
+  @Command(
       name = "revoke",
-      description = "Shut out every certificate with a name, at once and for ever.",
+      description = "Shut out one key, or every certificate with a name, at once and for ever.",
       footer =
           """
 
@@ -209,7 +247,8 @@ public final class CredentialsCommand {
     @Parameters(
         arity = "0..1",
         paramLabel = "NAME",
-        description = "The name that the credentials were issued to.")
+        description =
+            "The name that the credentials were issued to, or one key from `credentials list`.")
     @Nullable String name;
 
     @Option(
@@ -260,13 +299,23 @@ public final class CredentialsCommand {
     }
 
     private void revokeOne(String name, ClientOptions options, Path own) throws IOException {
-      if (nameIn(own).equals(name)) {
+      if (nameIn(own).equals(name)
+          || Credentials.keyNameOf(Credentials.load(own).certificate()).equals(name)) {
         throw new CommandException(
             "Revoking %s would shut you out. Issue another admin's credentials, and revoke with those."
                 .formatted(name));
       }
       ClusterFolder issuer = folder.get();
       boolean checked = issuer.listsNames() && issuer.hasIssued(own);
+      if (name.startsWith(Credentials.KEY_PREFIX)
+          && !name.matches(Credentials.KEY_PREFIX + "[0-9a-f]{16}")) {
+        throw misuse("A key is key: and 16 digits, as `credentials list` shows it");
+      } else if (issuer.nodeWithKey(name).isPresent()) {
+        throw new CommandException(
+            "That key is a node's. Revoke its name, node-"
+                + issuer.nodeWithKey(name).getAsInt()
+                + ".");
+      }
       if (checked && !unlisted && !noted && !issuer.knows(name)) {
         throw new CommandException(
             "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
@@ -274,6 +323,11 @@ public final class CredentialsCommand {
       }
       Reply.Described database = revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
+      if (name.startsWith(Credentials.KEY_PREFIX) && !issuer.knows(name)) {
+        out()
+            .println(
+                "That shuts out a workstation's key. If it is a node's, revoke the node's name.");
+      }
       SecondSiteNews.ofRevocation(options, out());
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");
