@@ -73,7 +73,8 @@ final class FeedRelay extends Cursor {
       next = Math.min(next, member.next);
     }
     if (!members.containsKey(relay) || flawsOf(relay) > 0) {
-      int best = members.keySet().stream().min(Comparator.comparingInt(this::flawsOf)).orElseThrow();
+      int best =
+          members.keySet().stream().min(Comparator.comparingInt(this::flawsOf)).orElseThrow();
       if (!members.containsKey(relay) || flawsOf(best) < flawsOf(relay)) {
         relay = best;
         heartbeatMicros = Long.MIN_VALUE;

@@ -17,9 +17,7 @@ final class Follower {
 
   private static final long IDLE_ACK_MICROS = RaftLimits.HEARTBEAT_MICROS / 2;
 
-  /**
-   * Relayed learners are many. The leader pings one after two such periods of silence.
-   */
+  /** Relayed learners are many. The leader pings one after two such periods of silence. */
   private static final long RELAYED_ACK_MICROS = 70_000;
 
   private final int leader;

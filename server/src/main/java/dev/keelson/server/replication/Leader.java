@@ -1,7 +1,5 @@
 package dev.keelson.server.replication;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
@@ -19,9 +17,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's term: sends the log to every member, and works out how far it is committed. */
@@ -72,7 +72,8 @@ final class Leader {
     this.log = log;
     this.machine = machine;
     this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
-    this.groups = Stream.generate(() -> new FeedRelay(context)).limit(FeedRelay.GROUPS + 1).toList();
+    this.groups =
+        Stream.generate(() -> new FeedRelay(context)).limit(FeedRelay.GROUPS + 1).toList();
     this.reformers = reformers;
     this.backoff = backoff;
     this.startMicros = context.now();
@@ -261,18 +262,29 @@ final class Leader {
     followers.forEach(
         (node, progress) -> {
           progress.probing |= progress.next <= log.baseIndex();
-          FeedRelay group = groups.get(progress.isMirror ? FeedRelay.GROUPS : node % FeedRelay.GROUPS);
+          FeedRelay group =
+              groups.get(progress.isMirror ? FeedRelay.GROUPS : node % FeedRelay.GROUPS);
           if (!mayBeRelayed(node, progress) || !group.take(node, progress, log)) {
-            long last = progress.probing ? 0 : voters.contains(node) ? log.lastIndex() : commitIndex;
-            sendDue(progress, progress.match, last, commitIndex,
+            long last =
+                progress.probing ? 0 : voters.contains(node) ? log.lastIndex() : commitIndex;
+            sendDue(
+                progress,
+                progress.match,
+                last,
+                commitIndex,
                 entries -> send(node, progress, progress.next - 1, entries, commitIndex));
           }
         });
     for (FeedRelay group : groups) {
       if (group.begin(commitIndex)) {
-        sendDue(group, group.bestMatch(), commitIndex, commitIndex,
+        sendDue(
+            group,
+            group.bestMatch(),
+            commitIndex,
+            commitIndex,
             entries -> group.send(message(group.next - 1, entries, commitIndex, 0, 0)));
-        group.end((node, progress, previous) -> send(node, progress, previous, List.of(), commitIndex));
+        group.end(
+            (node, progress, previous) -> send(node, progress, previous, List.of(), commitIndex));
       }
     }
     lastAppend = null;

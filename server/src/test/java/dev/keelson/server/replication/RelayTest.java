@@ -1,10 +1,10 @@
 package dev.keelson.server.replication;
 
-import dev.keelson.server.wire.PeerMessage.Append;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Relay;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,10 @@ class RelayTest {
     group.run(100);
 
     assertThat(IntStream.rangeClosed(1, 100)).allMatch(node -> group.text(node).length() == 6);
-    assertThat(IntStream.rangeClosed(6, 100).boxed().flatMap(node -> group.sent(Append.class, 1, node).stream()))
+    assertThat(
+            IntStream.rangeClosed(6, 100)
+                .boxed()
+                .flatMap(node -> group.sent(Append.class, 1, node).stream()))
         .allMatch(append -> append.entries().isEmpty());
   }
 

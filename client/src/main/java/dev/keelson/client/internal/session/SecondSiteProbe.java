@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * While the client has no session, or a silent one, asks the second site now and then whether it has become the main
- * one. It does so beside the attempts to reach the main site, and so holds none of them up.
+ * While the client has no session, or a silent one, asks the second site now and then whether it
+ * has become the main one. It does so beside the attempts to reach the main site, and so holds none
+ * of them up.
  *
  * <p>The client's lock guards it.
  */

@@ -1,10 +1,10 @@
 package dev.keelson.server.node.disk.store;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.Place.Kind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -131,7 +131,9 @@ final class RunIndex {
   }
 
   static long mostHeapBytes(int blocks) {
-    return OVERHEAD_BYTES + (long) blocks * MOST_BLOCK_BYTES + (long) groupLongs(blocks) * Long.BYTES;
+    return OVERHEAD_BYTES
+        + (long) blocks * MOST_BLOCK_BYTES
+        + (long) groupLongs(blocks) * Long.BYTES;
   }
 
   long heapBytes() {

@@ -16,7 +16,8 @@ class PackedRowsTest {
         long range = Long.MAX_VALUE >>> random.nextInt(Long.SIZE);
         long least = random.nextLong() & (Long.MAX_VALUE - range);
         columns[column] =
-            LongArrayList.toList(random.longs(random.nextInt(40)).map(bits -> least + (bits & range)));
+            LongArrayList.toList(
+                random.longs(random.nextInt(40)).map(bits -> least + (bits & range)));
       }
 
       PackedRows rows = new PackedRows(columns);

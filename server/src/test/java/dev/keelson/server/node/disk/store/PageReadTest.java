@@ -122,7 +122,8 @@ class PageReadTest {
     }
     write(rows);
 
-    assertThat(store.snapshot().stack(0).getFirst().index().heapBytes()).isLessThan(12L * rows.size());
+    assertThat(store.snapshot().stack(0).getFirst().index().heapBytes())
+        .isLessThan(12L * rows.size());
   }
 
   @Test
