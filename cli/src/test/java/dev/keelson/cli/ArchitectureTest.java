@@ -155,6 +155,21 @@ class ArchitectureTest {
     slices().matching("dev.keelson." + packages).should().beFreeOfCycles().check(PRODUCT);
   }
 
+
+  /** The few that do are its factories, and the defaults of its interfaces. */
+  @Test
+  void theClientsApiDoesNotRestOnItsInternals() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keelson.client")
+        .and()
+        .haveNameNotMatching("dev.keelson.client.(Database|Admin|Decoder|Transaction)")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.keelson.client.internal..")
+        .check(PRODUCT);
+  }
+
   @Test
   void theClientNeedsOnlyTheJdk() {
     classes()

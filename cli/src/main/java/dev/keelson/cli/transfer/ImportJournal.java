@@ -439,16 +439,7 @@ public final class ImportJournal {
       Dropper.detachAmong(database, ids);
     }
     return database.update(
-        tx -> {
-          if (tx.version(list.id) != list.version) {
-            return 0;
-          }
-          Upkeep.bypass(tx);
-          tx.prefetch(ids);
-          long[] live = LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).toArray();
-          LongStream.of(live).forEach(tx::delete);
-          return live.length;
-        });
+        tx -> tx.version(list.id) == list.version ? Dropper.deleteAll(tx, ids) : 0);
   }
 
   private void dropList(Transaction tx, Entry list) {

@@ -1,5 +1,7 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.txn.Tx;
@@ -95,7 +97,7 @@ final class ImportedAlternatives {
   /** It may be gone already. */
   private void delete(long id) {
     journal.change(
-        tx -> ((Tx) tx).system().load(List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
+        tx -> Writer.load(tx, List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
   }
 
   void addIn(Transaction tx) {

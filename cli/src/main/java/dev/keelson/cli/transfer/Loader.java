@@ -1,5 +1,7 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.Database;
@@ -175,7 +177,7 @@ final class Loader {
     connection.write(
         tx -> {
           journal.checkToken(tx);
-          ((Tx) tx).system().load(writes);
+          Writer.load(tx, writes);
         });
     return writes.isEmpty() ? 0 : writes.getFirst().id();
   }
@@ -196,7 +198,7 @@ final class Loader {
     List<Write> batch = new ArrayList<>();
     Runnable flush =
         () -> {
-          journal.change(tx -> ((Tx) tx).system().load(batch));
+          journal.change(tx -> Writer.load(tx, batch));
           batch.clear();
           reporter.report(() -> "Sorting sets");
         };

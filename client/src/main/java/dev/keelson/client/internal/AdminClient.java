@@ -1,5 +1,7 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -377,7 +379,7 @@ public final class AdminClient implements Admin {
           client.cache(),
           tx -> {
             guard.accept(tx);
-            tx.system().load(batch);
+            Writer.load(tx, batch);
             return true;
           });
     }

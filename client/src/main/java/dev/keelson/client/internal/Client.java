@@ -1,5 +1,7 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.internal.txn.UpdateAttempt;
+
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -234,7 +236,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     bodies.checkOutside("begin");
     return inOneHistory(
         cache -> {
-          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true);
+          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), UpdateAttempt.Start.FRESH, true);
           tx.awaitPicturesFrom(refiller);
           return tx;
         });
@@ -502,10 +504,6 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
   }
 
-  @Override
-  public void load(Transaction tx, List<Write> writes) {
-    ((Tx) tx).system().load(writes);
-  }
 
   @Override
   public long allocate(int pages, long bytes) {

@@ -288,13 +288,9 @@ public final class Cache {
     picture.indexes.clear();
   }
 
-  /** Empties this cache, and returns another in its place. */
-  public Cache replace() {
-    return replace(0);
-  }
 
   /**
-   * Like {@link #replace()}, for a history that is this one's up to a commit. The new cache takes
+   * Empties this cache, and returns another in its place. If their histories are the same up to a commit, the new cache takes
    * over the versions up to there, unverified (I6), and the rest of the cache file.
    */
   public Cache replace(long shared) {

@@ -85,9 +85,6 @@ public final class Sides {
         : onCopies.apply(base, mine, theirs);
   }
 
-  byte @Nullable [] base() {
-    return base;
-  }
 
   /** Whether the two sides agree, and differ from all that mine may come from. */
   boolean haveSameChange() {

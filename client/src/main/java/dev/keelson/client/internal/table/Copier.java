@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -60,8 +62,6 @@ public final class Copier {
     /** Takes a run of unused pages for so many bytes, and returns the first. */
     long allocate(int pages, long bytes);
 
-    /** Writes objects that need not exist, without upkeep. */
-    void load(Transaction tx, List<Write> writes);
   }
 
   private static final int PAGES_A_RUN = 256;
@@ -241,9 +241,7 @@ public final class Copier {
               long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
-              loader.load(
-                  tx,
-                  runs.stream()
+              Writer.load(tx, runs.stream()
                       .map(run -> new Write(run.guard(), Write.Kind.BLIND, new byte[0]))
                       .toList());
               return id;
@@ -286,7 +284,7 @@ public final class Copier {
       writes.add(new Write(copyOf(id), Write.Kind.BLIND, valueOfCopy(id)));
       bytes += writes.getLast().value().length;
       if (bytes >= 2L * BYTES_A_COMMIT || id == ids[ids.length - 1]) {
-        step(tx -> loader.load(tx, writes));
+        step(tx -> Writer.load(tx, writes));
         writes.clear();
         bytes = 0;
       }

@@ -164,11 +164,13 @@ public final class Dropper {
     }
   }
 
-  /** Deletes those that exist, without upkeep. */
-  static void deleteAll(Transaction tx, long[] ids) {
+  /** Deletes those that exist, without upkeep, and returns how many did. */
+  public static int deleteAll(Transaction tx, long[] ids) {
     Upkeep.bypass(tx);
     tx.prefetch(ids);
-    LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).forEach(tx::delete);
+    long[] live = LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).toArray();
+    LongStream.of(live).forEach(tx::delete);
+    return live.length;
   }
 
   private static List<Long> childrenOf(View view, long[] ids, String type) {

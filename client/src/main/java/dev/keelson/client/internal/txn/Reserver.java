@@ -284,17 +284,17 @@ final class Reserver {
   }
 
   /** Reserves for the next attempt if the losses so far call for it, and says how that starts. */
-  Tx.Start prepareRetry(Deadline deadline) {
+  UpdateAttempt.Start prepareRetry(Deadline deadline) {
     if (keptUnused && reservation != null) {
       hotReadNanos = now();
-      return Tx.Start.FRESH;
+      return UpdateAttempt.Start.FRESH;
     }
     asked = reservesAhead && !isTooLong();
     if (asked && reservation == null) {
       reserveNeeds(deadline);
     }
     hotReadNanos = now();
-    return reservation == null ? Tx.Start.FRESH : Tx.Start.RESERVED;
+    return reservation == null ? UpdateAttempt.Start.FRESH : UpdateAttempt.Start.RESERVED;
   }
 
   void release() {

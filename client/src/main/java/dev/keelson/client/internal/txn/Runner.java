@@ -237,7 +237,7 @@ public final class Runner {
     } else if (session.hasSite()) {
       shared.fetcher.catchUpWithSite(cache, deadline);
     }
-    Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
+    UpdateAttempt.Start start = askedFirst ? UpdateAttempt.Start.FRESH : UpdateAttempt.Start.STALE;
     Reserver reserver = new Reserver(shared, cache, permit);
     if (early != null) {
       reserver.adopt(early);

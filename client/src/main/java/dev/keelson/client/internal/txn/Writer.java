@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.Transaction;
+
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.txn.CommitHook.Replaced;
@@ -108,8 +110,15 @@ public final class Writer {
         });
   }
 
-  /** Writes a restore's objects, which need not exist. Only those to be deleted are read. */
-  public void load(List<Write> loaded) {
+  /**
+   * Writes a batch of a copy, an import or a restore, without the hook. Its objects need not exist,
+   * and only those to be deleted are read.
+   */
+  public static void load(Transaction tx, List<Write> batch) {
+    ((Tx) tx).system().load(batch);
+  }
+
+  private void load(List<Write> loaded) {
     hook.disable();
     protection.lift();
     view.prefetch(

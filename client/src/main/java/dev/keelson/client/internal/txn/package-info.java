@@ -2,7 +2,7 @@
  * Transactions: attempts, retries, commits, reservations and locks.
  *
  * <p>{@link dev.keelson.client.internal.txn.Runner} runs a body in attempts. An {@code Attempt}
- * reads, and a {@code Tx} also writes: its first comment names its parts. {@code Committer} sends
+ * reads, an {@code UpdateAttempt} reads beneath its own writes, and a {@code Tx} writes. {@code Committer} sends
  * the commit.
  *
  * <p>A long transaction moves its snapshot forward if nothing that it read has a newer version. So

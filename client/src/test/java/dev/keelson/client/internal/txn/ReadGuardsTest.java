@@ -184,7 +184,7 @@ class ReadGuardsTest extends ScriptedTest {
         CompletableFuture.runAsync(
             () -> {
               for (int i = 0; i < 100_000; i++) {
-                new Tx(transactions, cache, 0, Tx.Start.FRESH, false).endReading();
+                new Tx(transactions, cache, 0, UpdateAttempt.Start.FRESH, false).endReading();
               }
             });
     while (!making.isDone()) {

@@ -60,10 +60,6 @@ final class Content {
     return instances;
   }
 
-  /** That of some of a record's declared fields, and all its unknown ones. */
-  static Object ofFields(RecordBinding record, Object value, Predicate<RecordField> wanted) {
-    return of(record, written(record, value), wanted);
-  }
 
   private static JsonNode written(Binding binding, @Nullable Object value) {
     return new CborInput(bytesOf(binding, value), 0).node();
@@ -99,16 +95,14 @@ final class Content {
         }
         yield map.isSorted() ? List.copyOf(entries.entrySet()) : entries;
       }
-      case RecordBinding record -> of(record, node, field -> true);
+      case RecordBinding record -> ofRecord(record, node);
     };
   }
 
-  private static Object of(RecordBinding record, JsonNode node, Predicate<RecordField> wanted) {
+  private static Object ofRecord(RecordBinding record, JsonNode node) {
     List<Object> parts = new ArrayList<>(List.of(record.name()));
     for (RecordField field : record.fields()) {
-      if (wanted.test(field)) {
-        parts.add(of(field.binding(), node.path(field.name())));
-      }
+      parts.add(of(field.binding(), node.path(field.name())));
     }
     if (record.carries()) {
       ObjectNode unknown = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) node);

@@ -1,5 +1,7 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
@@ -156,7 +158,7 @@ final class PageLoader {
           bytes += writes.getLast().value().length;
         }
       }
-      insist(database, db -> db.write(tx -> ((Tx) tx).system().load(writes)));
+      insist(database, db -> db.write(tx -> Writer.load(tx, writes)));
     }
     int loaded = loadedRuns.incrementAndGet();
     if (runs.length >= 10 * REPORTS && loaded % (runs.length / REPORTS) == 0) {
