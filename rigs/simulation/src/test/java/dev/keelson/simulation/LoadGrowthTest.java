@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import dev.keelson.client.internal.txn.Writer;
+
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,7 +78,7 @@ class LoadGrowthTest {
           LongStream.range(first, first + BATCH_OBJECTS)
               .mapToObj(id -> new Write(id, Write.Kind.BLIND, value))
               .toList();
-      db.write(tx -> ((Client) db).load(tx, writes));
+      db.write(tx -> Writer.load(tx, writes));
       bytes += (long) BATCH_OBJECTS * VALUE_BYTES;
     }
     return bytes;
