@@ -119,7 +119,8 @@ final class Reads {
         || !(exact || replica.isReady() || needed <= replica.servedThrough())) {
       decline(request, Status.NOT_READY);
     } else if (replica.applied() < needed) {
-      if (replica.hasFailed()
+      // Two replicas that each wait for a repair may each hold what the other lacks.
+      if ((replica.hasFailed() || (replica.isLagging() && read.creditBytes() == Read.ANY_SIZE))
           && read.query() instanceof Exactly versions
           && answerFromStaged(request, versions, replica.unappliedWrites(needed))) {
         return true;

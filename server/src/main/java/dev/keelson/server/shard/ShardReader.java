@@ -284,6 +284,9 @@ public final class ShardReader implements HistorySources {
     /** When it began, or a replica last said that it is still reading. */
     private long progressMicros = startMicros;
 
+    /** For a repair, the answers so far if they lack versions. The other replicas are heard too. */
+    private @Nullable ReadResult incomplete;
+
     private int next;
     private int awaited;
     private long askedMicros;
@@ -341,6 +344,8 @@ public final class ShardReader implements HistorySources {
       long now = context.now();
       if (nodes.isEmpty()) {
         fail(Status.TOO_OLD); // There is no other replica to ask.
+      } else if (incomplete != null) {
+        finishIfAllAreHeard(incomplete);
       } else if (tooOld() > nodes.size() / 2
           && slowestClock() > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
@@ -388,6 +393,9 @@ public final class ShardReader implements HistorySources {
           progressMicros = context.now();
         }
         return;
+      } else if (incomplete != null || isIncompleteRepair(result)) {
+        onRepairAnswer(from, result);
+        return;
       } else if (result.status() == Status.OK || result.status() == Status.TOO_LARGE) {
         long micros = context.now() - startMicros;
         context.time(Latency.SHARD_READ, micros);
@@ -406,6 +414,43 @@ public final class ShardReader implements HistorySources {
         fail(Status.TOO_OLD);
       } else if (from == awaited) {
         askNext();
+      }
+    }
+
+    private boolean isIncompleteRepair(ReadResult result) {
+      return read.query() instanceof PeerMessage.Exactly
+          && read.creditBytes() == PeerMessage.Read.ANY_SIZE
+          && RepairAnswers.lacksVersions(result);
+    }
+
+    private void onRepairAnswer(int from, ReadResult result) {
+      if (incomplete == null) {
+        incomplete = result;
+        askedMicros = context.now();
+        for (int place = 0; place < nodes.size(); place++) {
+          if (!owes[place] && notBefore[place] != NEVER) {
+            owes[place] = true;
+            context.send(nodes.get(place), read);
+          }
+        }
+      } else if (result.status() == Status.OK) {
+        incomplete = RepairAnswers.merge(incomplete, result);
+      }
+      owes[nodes.indexOf(from)] = false;
+      finishIfAllAreHeard(incomplete);
+    }
+
+    /** One that is absent keeps what it has, and gives it as history when it is back. */
+    private void finishIfAllAreHeard(ReadResult best) {
+      boolean isAnyAwaited = false;
+      for (int place = 0; place < nodes.size(); place++) {
+        isAnyAwaited |=
+            owes[place]
+                && !context.avoids(nodes.get(place))
+                && clockAt(place) < askedMicros + AFTER_SILENCE_MICROS;
+      }
+      if (!isAnyAwaited || !RepairAnswers.lacksVersions(best)) {
+        finish(best);
       }
     }
 

@@ -105,8 +105,41 @@ class ReplicaGuardsTest {
     long first = commitPastNodeThree(put(a, "1"));
     long second = writer.commit(put(a, "2"));
     answer(repairs, Version.withheld(a, second));
+    answerAsOtherPeer(repairs, Version.withheld(a, second));
     assertThat(cluster.replica(3, first)).isEqualTo("TOO_OLD");
     assertThat(cluster.replica(3, second)).isEqualTo("2,0");
+  }
+
+  @Test
+  void leavesNoGapForAVersionThatOnlyTheSecondPeerHas() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    long first = commitPastNodeThree(put(a, "1"));
+    long second = writer.commit(put(a, "2"));
+    answer(repairs, Version.withheld(a, second));
+    cluster.run(200);
+    answerAsOtherPeer(repairs, Version.value(a, first, "1".getBytes(UTF_8)));
+
+    assertThat(cluster.replica(3, first)).isEqualTo("1,0");
+  }
+
+  @Test
+  void goesOnWithAGapIfTheSecondPeerIsSilent() {
+    var repairs = cluster.hold(Read.class, 3, ANY);
+    commitPastNodeThree(put(a, "1"));
+    long second = writer.commit(put(a, "2"));
+    answer(repairs, Version.withheld(a, second));
+
+    cluster.runUntil(() -> cluster.replica(3, second).equals("2,0"));
+  }
+
+  @Test
+  void givesAPeerAWriteThatWaitsBehindItsOwnRepair() {
+    var _ = cluster.hold(Read.class, 3, ANY);
+    commitPastNodeThree(put(b, "1"));
+    long number = writer.commit(put(a, "2"));
+    cluster.run(50);
+
+    assertThat(exactly(number)).isEqualTo("2");
   }
 
   @Test
@@ -406,6 +439,13 @@ class ReplicaGuardsTest {
   /** Plays the peer that node 3 asks first. */
   private void answer(ScriptedNetwork<NodeCore>.Hold repairs, Version version) {
     answerUpTo(0, repairs, version);
+  }
+
+  private void answerAsOtherPeer(ScriptedNetwork<NodeCore>.Hold repairs, Version version) {
+    var first = repairs.held().getFirst();
+    long call = ((Read) first.message()).call();
+    assertThat(repairs.held()).anyMatch(asked -> asked.to() != first.to());
+    cluster.deliver(3 - first.to(), 3, new ReadResult(call, Status.OK, List.of(version), 0));
   }
 
   private void answerUpTo(long nextId, ScriptedNetwork<NodeCore>.Hold reads, Version... versions) {
