@@ -118,6 +118,14 @@ Counting those 2 s from the first backlog was wrong: a few writers in a closed l
 
 `CommitWindowTest` had come to wait 12 s for refusals after a pause, where it first waited 8. They already came after about 4 s before this change, so it waits 8 s again.
 
+## A full card hid the backlogs
+
+`SixServersTest` failed after an unrelated change, on one seed of eight. Two gateways never applied their windows, and so refused nothing. Their own cards were full, and half of a commit's wait lay in those.
+So only 35 to 85% of their writers were seen waiting, and never two thirds for 300 ms. `Occupancy` now adds those in the network, by the time of a read index, which passes the card twice too.
+On the failing seed the backlog at the overload's end fell from 62,555 to 6,780.
+
+The first guess was that the busiest gateway can never beat its earlier rate, so that its window grows for ever. Judging by the cluster's rate changed nothing, and was not kept.
+
 ## Left to do
 
 - Each gateway judges alone. Near capacity, the slowest one's clients may be refused while others have room.

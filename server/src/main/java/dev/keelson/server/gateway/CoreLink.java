@@ -87,11 +87,15 @@ final class CoreLink implements LogView {
     log = state;
   }
 
-  void onPresent(long ticket) {
+  /** Returns how long the newest of the read indexes took. */
+  long onPresent(long ticket) {
     AgentContext.check(ticket <= sentTicket, "the core answers only what it was asked");
+    long micros = 0;
     for (; answeredTicket < ticket; answeredTicket++) {
-      waits = waits.plusOneOf(context.now() - sentMicros.dequeueLong());
+      micros = context.now() - sentMicros.dequeueLong();
+      waits = waits.plusOneOf(micros);
     }
+    return micros;
   }
 
   /** The waits for read indexes since the last call. */

@@ -156,7 +156,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         AgentContext.check(
             number <= feed.ledger().commitNumber(),
             "a read index follows the commits that it covers (I3)");
-        core.onPresent(ticket);
+        commits.onRoundTrip(core.onPresent(ticket));
         commits.onLag(Math.max(lagMicros, ticker.lagMicros()));
         admission.onLag(Math.max(lagMicros, ticker.lagMicros()));
       }

@@ -92,6 +92,11 @@ final class CommitWindow {
     writers.onLag(micros);
   }
 
+  /** A read index has taken this long. It passes a full network card twice, as a call does. */
+  void onRoundTrip(long micros) {
+    writers.onRoundTrip(micros);
+  }
+
   /** A commit has arrived. It must {@link #leave} once. */
   Place enter(Writer writer) {
     writers.onArrived(writer.window.occupancy);

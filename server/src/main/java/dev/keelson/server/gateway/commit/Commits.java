@@ -62,6 +62,10 @@ public final class Commits {
     path.window().onLag(micros);
   }
 
+  public void onRoundTrip(long micros) {
+    path.window().onRoundTrip(micros);
+  }
+
   public int inFlight() {
     return table.size();
   }

@@ -38,10 +38,15 @@ final class Occupancy {
   private int arrivedInTick;
   private long tickMicros;
   private double lagMicros;
+  private long roundTripMicros;
   private boolean haveBacklogs;
 
   void onLag(long micros) {
     lagMicros = micros;
+  }
+
+  void onRoundTrip(long micros) {
+    roundTripMicros = micros;
   }
 
   void onArrived(Share share) {
@@ -56,14 +61,16 @@ final class Occupancy {
   }
 
   void tick(long now) {
-    // By Little's law, so many more commits are waiting for a thread.
-    double unseen =
-        arrivedInTick * lagMicros / Math.max(AgentContext.TICK_MICROS, now - tickMicros);
+    // By Little's law, so many more commits are waiting for a thread, and so many are in the network.
+    double rate = (double) arrivedInTick / Math.max(AgentContext.TICK_MICROS, now - tickMicros);
+    double unseen = rate * lagMicros;
+    double travelling = rate * Math.max(0, roundTripMicros - lagMicros);
     arrivedInTick = 0;
     tickMicros = now;
     lagMicros *= 1 - WEIGHT;
     int writers = Math.max(1, Math.max(active, lastActive));
-    usuallyWaiting += WEIGHT * (Math.min(1, (waiting + unseen) / writers) - usuallyWaiting);
+    double idle = Math.max(0, 1 - (waiting + unseen) / writers) * Math.exp(-travelling / writers);
+    usuallyWaiting += WEIGHT * (1 - idle - usuallyWaiting);
     haveBacklogs = usuallyWaiting > (haveBacklogs ? RELIEVED : BACKLOGGED);
     if (counting.isDue(now)) {
       period++;
