@@ -9,11 +9,13 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.site.PageStore.Place;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,7 +138,14 @@ public final class SiteNode implements Session.Participant {
     Cache opened = session.cache();
     Place place = new Place(opened.identity(), opened.epoch(), opened.through());
     store.setTakeOvers(session.takeOvers());
-    if (!opened.equals(history) && opened.followsTakeOver()) {
+    Rights rights = opened.rights();
+    LongPredicate isForbidden = page -> !rights.mayRead(page);
+    if (rights.isRestricted()
+        && (cache.pages.containsAny(isForbidden) || store.containsAny(isForbidden))) {
+      LOG.warn("Its group has lost a right to read, so the cache is erased");
+      history = opened;
+      erase(place);
+    } else if (!opened.equals(history) && opened.followsTakeOver()) {
       LOG.warn("The second site has taken over. The cache keeps what is older than the loss");
       history = opened;
       startCache(place);
@@ -209,6 +218,10 @@ public final class SiteNode implements Session.Participant {
 
   SiteCache cache() {
     return cache;
+  }
+
+  Rights rights() {
+    return history.rights();
   }
 
   SiteFetches fetches() {

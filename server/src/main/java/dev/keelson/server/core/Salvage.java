@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
@@ -175,6 +176,10 @@ public final class Salvage {
 
   public List<String> revoked() {
     return List.copyOf(history.revoked());
+  }
+
+  public Areas areas() {
+    return history.areas();
   }
 
   /** The cluster's nodes, as far as the survivors knew. */

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,14 @@ public final class Unloaded {
 
   public boolean contains(long page) {
     return pages.maskOf(page) != 0;
+  }
+
+  void removeIf(LongPredicate test) {
+    long[] found =
+        IntStream.range(0, pages.pageCount()).mapToLong(pages::page).filter(test).toArray();
+    for (long page : found) {
+      pages.remove(Ids.of(page, 0));
+    }
   }
 
   /** Tells whether the page was still to be loaded. */

@@ -12,6 +12,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Rights;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -91,6 +92,12 @@ public final class CacheFile implements Session.Participant {
   private int rounds;
   private int roundsSinceSave;
   private int clearingsSeen;
+
+  /** Those that the file has last been held against. */
+  private Rights rightsSeen = Rights.FULL;
+
+  /** Whether it has the bytes of pages that may no longer be read. */
+  private boolean mustCompact;
 
   /** The last of the client's own commits that a synced save covers. */
   private volatile long savedEarliestView;
@@ -448,7 +455,7 @@ public final class CacheFile implements Session.Participant {
       }
       try {
         roundsSinceSave++;
-        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing;
+        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing || forgetForbidden();
         tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
         oldestToSave = session.cache().through();
@@ -492,6 +499,7 @@ public final class CacheFile implements Session.Participant {
   private void save(Occasion occasion) throws IOException {
     Cache cache = session.cache();
     log.reopen();
+    forgetForbidden();
     if (cache != saving) {
       startAfresh(cache);
     }
@@ -511,9 +519,27 @@ public final class CacheFile implements Session.Participant {
     }
     if (occasion == Occasion.OWN_WORK) {
       log.sync();
+    } else if (wasLastSaveComplete && mustCompact) {
+      log.compact();
+      mustCompact = false;
     } else if (wasLastSaveComplete) {
       compactIfDue();
     }
+  }
+
+  /** Tells whether the next save must erase any pages. */
+  private boolean forgetForbidden() {
+    Rights rights = session.cache().rights();
+    if (rights.isRestricted() && !rights.equals(rightsSeen)) {
+      rightsSeen = rights;
+      for (long page : log.pageIds()) {
+        if (!rights.mayRead(page)) {
+          log.forget(page);
+          mustCompact = true;
+        }
+      }
+    }
+    return mustCompact;
   }
 
   /** The save is complete without it. */
