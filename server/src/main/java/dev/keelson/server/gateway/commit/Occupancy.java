@@ -61,7 +61,8 @@ final class Occupancy {
   }
 
   void tick(long now) {
-    // By Little's law, so many more commits are waiting for a thread, and so many are in the network.
+    // By Little's law, so many more commits are waiting for a thread, and so many are in the
+    // network.
     double rate = (double) arrivedInTick / Math.max(AgentContext.TICK_MICROS, now - tickMicros);
     double unseen = rate * lagMicros;
     double travelling = rate * Math.max(0, roundTripMicros - lagMicros);
