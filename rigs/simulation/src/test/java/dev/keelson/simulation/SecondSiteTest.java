@@ -40,6 +40,7 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.SiteMachine;
@@ -197,12 +198,49 @@ class SecondSiteTest {
     yard.forEach(Machine::crash);
     others.forEach(Machine::start);
     world.run(3 * SECONDS);
-    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+    assertThat(sites.takeOver(ahead)).isInstanceOf(TakeOverPlan.Ready.class);
     assertThat(ann.read(counter)).isEqualTo(1);
     long next = ann.increment(counter);
     ahead.start();
 
     scene.await("the late node", () -> ahead.status().commitNumber() >= next);
+  }
+
+  @Test
+  void aMirrorOnAnOldDiskDoesNotStandInForAnAbsentOneThatHasAConfirmedCommit() {
+    addSecondSite();
+    Machine rolledBack = sites.second().get(0);
+    Machine absent = sites.second().get(1);
+    Machine behind = sites.second().get(2);
+    Disk old = rolledBack.disk().afterPowerCut(world);
+    yard.forEach(node -> cluster.network().cut(node.id(), behind.id(), Network.Cut.DROPS));
+    cluster.network().cut(rolledBack.id(), behind.id(), Network.Cut.DROPS);
+    cluster.network().cut(absent.id(), behind.id(), Network.Cut.DROPS);
+    awaitSecondSite(ann, ann.increment(counter));
+    yard.forEach(Machine::crash);
+    absent.crash();
+    rolledBack.replaceDisk(old);
+    rolledBack.start();
+    cluster.network().mendAll();
+
+    assertThat(sites.takeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Objection.class,
+            objection -> assertThat(objection.why()).startsWith("Start nodes [" + absent.id()));
+    absent.start();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(ann.read(counter)).isOne();
+  }
+
+  @Test
+  void aTakeOverNeedsNoAbsentMirrorWhileTheOthersHaveKeptRunning() {
+    addSecondSite();
+    awaitSecondSite(ann, ann.increment(counter));
+    yard.forEach(Machine::crash);
+    sites.second().getFirst().crash();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+    assertThat(ann.read(counter)).isOne();
   }
 
   @Test
