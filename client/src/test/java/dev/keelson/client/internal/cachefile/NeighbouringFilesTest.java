@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.cachefile;
 
+import org.jspecify.annotations.Nullable;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,7 +106,7 @@ class NeighbouringFilesTest extends ScriptedTest {
   @Test
   void aCopyOfTheLibraryInAnotherClassLoaderFindsTheFileInUse() throws Exception {
     connect();
-    URL[] library = {codeOf(Database.class), codeOf(Ids.class)};
+    URL[] library = {codeOf(Database.class), codeOf(Ids.class), codeOf(Nullable.class)};
     try (var plugin = new URLClassLoader(library, ClassLoader.getPlatformClassLoader())) {
       Class<?> type = plugin.loadClass(ClientOptions.class.getName());
       Object plain =
