@@ -155,7 +155,6 @@ class ArchitectureTest {
     slices().matching("dev.keelson." + packages).should().beFreeOfCycles().check(PRODUCT);
   }
 
-
   /** The few that do are its factories, and the defaults of its interfaces. */
   @Test
   void theClientsApiDoesNotRestOnItsInternals() {

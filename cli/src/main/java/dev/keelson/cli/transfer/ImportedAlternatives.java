@@ -1,11 +1,10 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.WriteGuard;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.client.internal.work.ExportedAlternatives;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.StoredAlternative;
@@ -96,8 +95,7 @@ final class ImportedAlternatives {
 
   /** It may be gone already. */
   private void delete(long id) {
-    journal.change(
-        tx -> Writer.load(tx, List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
+    journal.change(tx -> Writer.load(tx, List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
   }
 
   void addIn(Transaction tx) {

@@ -1,14 +1,12 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.table.IndexBuilder;
-import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

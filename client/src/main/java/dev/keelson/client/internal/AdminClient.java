@@ -1,7 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -15,6 +13,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.Areas;

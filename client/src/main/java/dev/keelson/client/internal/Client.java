@@ -1,7 +1,5 @@
 package dev.keelson.client.internal;
 
-import dev.keelson.client.internal.txn.UpdateAttempt;
-
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
@@ -44,6 +42,7 @@ import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.UpdateAttempt;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OfflineView;
@@ -59,7 +58,6 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Write;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -236,7 +234,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     bodies.checkOutside("begin");
     return inOneHistory(
         cache -> {
-          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), UpdateAttempt.Start.FRESH, true);
+          Tx tx =
+              new Tx(
+                  transactions,
+                  cache,
+                  runner.readIndexToBegin(cache),
+                  UpdateAttempt.Start.FRESH,
+                  true);
           tx.awaitPicturesFrom(refiller);
           return tx;
         });
@@ -503,7 +507,6 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     bodies.checkOutside("follow");
     return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
   }
-
 
   @Override
   public long allocate(int pages, long bytes) {

@@ -1,12 +1,10 @@
 package dev.keelson.simulation;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;

@@ -288,10 +288,10 @@ public final class Cache {
     picture.indexes.clear();
   }
 
-
   /**
-   * Empties this cache, and returns another in its place. If their histories are the same up to a commit, the new cache takes
-   * over the versions up to there, unverified (I6), and the rest of the cache file.
+   * Empties this cache, and returns another in its place. If their histories are the same up to a
+   * commit, the new cache takes over the versions up to there, unverified (I6), and the rest of the
+   * cache file.
    */
   public Cache replace(long shared) {
     isVoid = true;

@@ -85,7 +85,6 @@ public final class Sides {
         : onCopies.apply(base, mine, theirs);
   }
 
-
   /** Whether the two sides agree, and differ from all that mine may come from. */
   boolean haveSameChange() {
     return Arrays.equals(mine, theirs)

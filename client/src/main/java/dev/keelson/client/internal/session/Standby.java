@@ -92,7 +92,6 @@ final class Standby implements Platform.Listener {
     return accepted && !answered && !closed;
   }
 
-
   /** Whether its node has a queue, so that a move would only begin the wait again. */
   boolean isSlow() {
     return slow;

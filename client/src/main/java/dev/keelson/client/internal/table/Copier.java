@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -20,6 +18,7 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.table.CopyJournal.State;
 import dev.keelson.client.internal.txn.AreaChoice;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
@@ -61,7 +60,6 @@ public final class Copier {
   public interface Loader {
     /** Takes a run of unused pages for so many bytes, and returns the first. */
     long allocate(int pages, long bytes);
-
   }
 
   private static final int PAGES_A_RUN = 256;
@@ -241,7 +239,9 @@ public final class Copier {
               long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
-              Writer.load(tx, runs.stream()
+              Writer.load(
+                  tx,
+                  runs.stream()
                       .map(run -> new Write(run.guard(), Write.Kind.BLIND, new byte[0]))
                       .toList());
               return id;

@@ -8,36 +8,23 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
-import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.Cursor;
-import dev.keelson.client.internal.cache.Page;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.txn.CommitHook.LateWrites;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.Writer {
   private static final long LONGEST_LOST_NANOS = Limits.RESERVATION_LIFE_MILLIS * 1_000_000L;
-
 
   private final CommitHook hook;
   private final WriteProtection protection;
@@ -82,12 +68,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return writer;
   }
 
-
-
-
-
-
-
   /** Runs a {@code read} that its body makes. */
   protected <T extends @Nullable Object> T readNested(Function<View, T> body) {
     // No reservation helps so long a body, which may be waiting for a change that it cannot see.
@@ -96,11 +76,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     }
     return new NestedRead(this).<T>run(body);
   }
-
-
-
-
-
 
   @Override
   public long create(byte[] value) {
@@ -269,7 +244,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     }
   }
 
-
   /** Does without the hook from now on, for code that makes its writes itself. */
   public void bypassHook() {
     hook.disable();
@@ -316,12 +290,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   public final boolean hasCreated(long id) {
     return lock.call(() -> writes.created().contains(id));
   }
-
-
-
-
-
-
 
   /** The objects and buckets of roots that it has written so far. */
   public ObjectSet writtenIds() {
@@ -377,16 +345,9 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     }
   }
 
-
-
-
-
   boolean defers() {
     return reserver != null && reserver.defers(this);
   }
-
-
-
 
   /**
    * Ends a transaction whose reading has ended. Returns its commit number, which is {@link
@@ -426,11 +387,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return catchUp();
   }
 
-
-
-
-
-
   @Override
   boolean wasEmpty(long page) {
     return placement != null && placement.wasEmpty(page);
@@ -443,14 +399,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
       placement = null;
     }
   }
-
-
-
-
-
-
-
-
 
   /** Tells of each id that the written objects hold, or that has been given a root's name. */
   public void forEachReference(EditingSession.References references, LongConsumer told) {
@@ -466,20 +414,6 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
       viewLock.holder = outer;
     }
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   protected void changeRoot(String name, @Nullable Long id) {
     change(
@@ -524,5 +458,4 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
       session.counters.onCommit();
     }
   }
-
 }

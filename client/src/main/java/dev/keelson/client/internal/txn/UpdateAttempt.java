@@ -1,82 +1,25 @@
 package dev.keelson.client.internal.txn;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.function.Supplier;
-
-import java.util.function.LongConsumer;
-
-import java.util.function.Function;
-
-import java.util.OptionalLong;
-
-import java.util.Optional;
-
-import java.util.Map;
-
-import java.util.List;
-
-import java.util.HashMap;
-
-import java.nio.charset.StandardCharsets;
-
-import dev.keelson.protocol.Write;
-
-import dev.keelson.protocol.Version;
-
-import dev.keelson.protocol.Request;
-
-import dev.keelson.protocol.Reply;
-
-import dev.keelson.protocol.ObjectSet;
-
-import dev.keelson.protocol.NodeStatus;
-
-import dev.keelson.protocol.Limits;
-
-import dev.keelson.protocol.Ids;
-
-import dev.keelson.client.internal.view.Roots;
-
-import dev.keelson.client.internal.view.PastReads;
-
-import dev.keelson.client.internal.view.BaseView;
-
-import dev.keelson.client.internal.txn.CommitHook.LateWrites;
-
-import dev.keelson.client.internal.session.Caller;
-
-import dev.keelson.client.internal.cache.ReservedRoots;
-
-import dev.keelson.client.internal.cache.PageMasks;
-
-import dev.keelson.client.internal.cache.Page;
-
-import dev.keelson.client.internal.cache.Cursor;
-
-import dev.keelson.client.internal.cache.Copy;
-
-import dev.keelson.client.internal.cache.Cache;
-
-import dev.keelson.client.View;
-
-import dev.keelson.client.SnapshotTooOldException;
-
-import dev.keelson.client.OpenTransaction;
-
-import dev.keelson.client.NoSuchObjectException;
-
-import dev.keelson.client.LimitExceededException;
-
-import dev.keelson.client.KeelsonException;
-
-import dev.keelson.client.EditingSession;
-
-import dev.keelson.client.DatabaseReplacedException;
-
 import dev.keelson.client.ConflictException;
-
-import dev.keelson.client.Commit;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.PastReads;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a {@link Tx} reads. A read looks in the {@link WriteSet}, then among the {@link

@@ -1,8 +1,7 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.Transaction;
-
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.txn.CommitHook.Replaced;
 import dev.keelson.client.internal.view.BaseView;

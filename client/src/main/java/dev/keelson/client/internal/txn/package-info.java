@@ -2,8 +2,8 @@
  * Transactions: attempts, retries, commits, reservations and locks.
  *
  * <p>{@link dev.keelson.client.internal.txn.Runner} runs a body in attempts. An {@code Attempt}
- * reads, an {@code UpdateAttempt} reads beneath its own writes, and a {@code Tx} writes. {@code Committer} sends
- * the commit.
+ * reads, an {@code UpdateAttempt} reads beneath its own writes, and a {@code Tx} writes. {@code
+ * Committer} sends the commit.
  *
  * <p>A long transaction moves its snapshot forward if nothing that it read has a newer version. So
  * it may stay open for hours, while the servers keep only seconds of changes in memory.

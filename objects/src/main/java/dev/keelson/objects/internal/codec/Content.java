@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +58,6 @@ final class Content {
     instances.addAll(items);
     return instances;
   }
-
 
   private static JsonNode written(Binding binding, @Nullable Object value) {
     return new CborInput(bytesOf(binding, value), 0).node();

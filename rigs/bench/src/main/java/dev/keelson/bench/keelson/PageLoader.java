@@ -1,7 +1,5 @@
 package dev.keelson.bench.keelson;
 
-import dev.keelson.client.internal.txn.Writer;
-
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
@@ -12,7 +10,7 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.Client;
-import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
