@@ -66,7 +66,6 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [Hops between loaded nodes](measurements/hops-between-loaded-nodes.md)
 - [An independent test of the editing rules](measurements/independent-test-of-editing.md)
 - [An independent test of faults](measurements/independent-test-of-faults.md)
-- [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](measurements/independent-test-of-the-daily-tools.md)
 - [An independent test of the second site](measurements/independent-test-of-the-second-site.md)

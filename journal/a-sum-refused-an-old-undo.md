@@ -12,3 +12,5 @@ Such an undo leaves no note, so it reads the total and then searches on from whe
 **Left.** An undo that has itself dropped out of the notes cannot be undone. Nor can an old addition be undone a second time after its undo was undone. Both would need the chain of undos to be rebuilt from messages, which any commit may imitate.
 
 **Test.** `SumUndoTest`. The imported note has none.
+
+What is left has since become a stated limit. The refusal names it and the remedy, which is an addition, and `SumUndoTest` checks that it changes nothing.

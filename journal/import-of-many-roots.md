@@ -1,6 +1,6 @@
 # An export with over 64 MiB of roots cannot be imported
 
-**Found by** an independent model tester, who looked for the twin of the same bug in `restore`. It is still open.
+**Found by** an independent model tester, who looked for the twin of the same bug in `restore`. It is now a stated limit.
 
 **How it shows.** `ImportOfManyRoots`: 96,000 roots with names of 750 bytes export well, and `import` fails. It used to store every object first, and to advise splitting the transaction.
 
@@ -35,3 +35,8 @@ Locks and claims do not help, since they hold up no reader. So any fix changes o
 | (4) Roots in batches | A weaker promise |
 
 None was built. The refusal stores nothing, and a backup carries such a database.
+
+## Now a stated limit
+
+The manual lists the limit, and `export` says when its file is past it. Refusing the export was rejected, since an export also serves to read the data elsewhere. So was refusing the roots where they are set: every commit of a root would have to read all 64 buckets, and released databases may be past the limit already.
+`ImportOfManyRoots` now checks the notice and the refusal.

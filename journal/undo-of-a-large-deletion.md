@@ -1,5 +1,7 @@
 # A large deletion cannot be undone (K76)
 
+Replaced by [an undo in parts](decisions/an-undo-in-parts.md). The rest of this entry describes 0.6.0.
+
 **Found by** an independent model tester. It is still open. No data is lost: `undo` refuses, and `asOf` reads the values.
 
 **Cause.** An undo is one transaction, which carries the values and may write 64 MiB. A deletion carries none, so one commit can delete 100,000 objects of 16 MiB.

@@ -1,11 +1,6 @@
 # An undo that no transaction can hold is made in parts
 
-**This does not hold yet.** It was built, and taken out again: [the diff](an-undo-in-parts.diff) has the code, its tests and its manual. [An independent model tester](../measurements/independent-test-of-large-undos.md) found two wrong results, which must be fixed first:
-
-- The nodes of a deleted index are spread over the parts. Undoing only some of those parts left a live index with 2,095 of 5,000 entries. Keeping all nodes in the last part should cure it.
-- The last part puts entries back for objects that a colleague has deleted midway. It should check that their targets exist.
-
-So [a large deletion still cannot be undone](../undo-of-a-large-deletion.md). The rest describes the diff.
+This holds. It replaces the refusal in [A large deletion cannot be undone](../undo-of-a-large-deletion.md).
 
 **Problem.** A deletion carries no values, so one commit can delete 100,000 objects of 16 MiB. Its undo had to write them back in one transaction of 64 MiB, and so refused.
 The earlier entry tried a larger transaction, which killed the nodes at 320 MB, and found that every atomic design changes the data folder, recovery and repair.

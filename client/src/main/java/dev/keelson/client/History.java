@@ -190,8 +190,16 @@ public interface History {
    * else would break a table's constraint, {@link UndoRefusedException#objects} names the members
    * in the way. Undoing {@link Commit#NONE} throws {@link IllegalArgumentException}.
    *
+   * <p>An undo that no transaction can hold takes several commits, and returns the last. It checks
+   * everything first. Objects return before the roots and entries that lead to them, every commit
+   * keeps the tables' constraints, and the last one changes the sums. Objects that constraints tie
+   * together, as a cycle of declared references does, must fit one transaction, or it throws {@link
+   * LimitExceededException}.
+   *
    * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
    *     it left it
+   * @throws UndoIncompleteException if it stops between several commits. Calling it again goes on
+   *     from there, as it does after a crash
    */
   long undo(long commit);
 }

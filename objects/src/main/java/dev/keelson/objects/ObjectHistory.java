@@ -178,7 +178,8 @@ public final class ObjectHistory {
   }
 
   /**
-   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number.
+   * Puts back what a commit changed, in an ordinary transaction, and returns that one's number. If
+   * no transaction can hold that, it takes several, and returns the last.
    *
    * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
    *     it left it

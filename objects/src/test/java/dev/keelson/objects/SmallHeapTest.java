@@ -49,6 +49,7 @@ class SmallHeapTest {
         "objectsThatTakeWholeRegionsCountSo",
         "viewsOfThePastShareOneBound",
         "anUndoTakesNoMoreRoomThanItsCommit",
+        "aDeletionOfThreeHeapsIsUndone",
         "aCommitsChangesKeepOnlyWhatIsAskedFor",
         "changesThatExceedTheHeapAreAllGiven",
         "aBusyListenerGetsItsBacklogInParts",
@@ -250,6 +251,17 @@ class SmallHeapTest {
       db.history().undo(commit);
 
       assertThat(db.<byte[]>read(view -> view.get(ids[0]))).containsOnly(0);
+    }
+
+    public void aDeletionOfThreeHeapsIsUndone() {
+      long[] ids = create(500, LARGE);
+      Database db = Database.connect(options);
+
+      db.history().undo(db.write(tx -> Arrays.stream(ids).forEach(tx::delete)));
+
+      for (long id : ids) {
+        assertThat(db.<byte[]>read(view -> view.get(id))).hasSize(LARGE);
+      }
     }
 
     public void viewsOfThePastShareOneBound() {

@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.testkit.TestDatabase;
@@ -9,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Undos of additions at the limits of a sum. */
 class SumUndoTest {
@@ -49,14 +49,17 @@ class SumUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UndoRefusedException.class)
-  void anUndoIsTakenBackAfterAThousandLaterOnes() {
+  void anUndoThatTheSumHasForgottenIsRefusedAndChangesNothing() {
     long undo = db.history().undo(db.write(tx -> grams.add(tx, 5)));
     for (int i = 0; i < 1000; i++) {
       db.history().undo(db.write(tx -> grams.add(tx, 1)));
     }
-    db.history().undo(undo);
-    assertThat(db.<Long>read(grams::get)).isEqualTo(5);
+    long newest = db.history().newest();
+    assertThatThrownBy(() -> db.history().undo(undo))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContaining("remembers only its last 1000 undos");
+    assertThat(db.history().newest()).isEqualTo(newest);
+    assertThat(db.<Long>read(grams::get)).isZero();
   }
 
   private static boolean undoes(Keelson client, long commit) {

@@ -131,7 +131,9 @@ public final class Exporter {
         leftOut,
         roots.size(),
         snapshot.commitNumber(),
-        Stream.concat(alternatives.omissions().stream(), selected.omissions().stream()).toList());
+        Stream.of(alternatives.omissions(), selected.omissions(), Omissions.ofRoots(roots))
+            .flatMap(List::stream)
+            .toList());
   }
 
   /**

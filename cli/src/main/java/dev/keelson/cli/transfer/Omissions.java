@@ -2,8 +2,11 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableDefinition.State;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.client.internal.work.ExportedAlternatives;
+import dev.keelson.protocol.Limits;
 import java.util.List;
+import java.util.Map;
 
 /** Names what a database has and an import of its export will lack, in a sentence for each. */
 final class Omissions {
@@ -16,6 +19,15 @@ final class Omissions {
                 "Not carried over: the edits of the alternative \"%s\", which an export has left out. Only its name is kept."
                     .formatted(name))
         .toList();
+  }
+
+  static List<String> ofRoots(Map<String, Long> roots) {
+    long bytes =
+        roots.entrySet().stream().mapToLong(root -> Roots.encode(Map.ofEntries(root)).length).sum();
+    return bytes <= Limits.TRANSACTION_BYTES
+        ? List.of()
+        : List.of(
+            "This file cannot be imported: its roots do not fit the one transaction that must set them. To move the database, use a backup.");
   }
 
   static List<String> ofTable(long id, TableDefinition table) {

@@ -1,9 +1,13 @@
 package dev.keelson.client.internal;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Ids;
+import dev.keelson.client.LimitExceededException;
 
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
-import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
@@ -21,19 +25,14 @@ import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHistory implements History {
   /** Says what to keep of a value that a commit has left. */
-  private interface Keeper {
+  interface Keeper {
     byte @Nullable [] keep(long id, byte @Nullable [] value);
   }
 
@@ -147,18 +146,7 @@ final class ClientHistory implements History {
       throw new IllegalArgumentException(
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
-    PastReads reads = reads();
-    CommitRecord record = new CommitLogReader(reads).record(commit);
-    Function<Tx, Boolean> undo =
-        UndoPlan.of(
-            commit,
-            record.message(),
-            changesToUndo(reads, commit, changedBy(record), Undo::fingerprint),
-            bookkeepingAt(reads, commit),
-            new Alternatives(client.transactions, reads.cache()),
-            later -> new CommitLogReader(reads).record(later).message(),
-            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
-    return client.runner.update(reads.cache(), undo).commitNumber();
+    return new UndoCall(client, reads(), commit).run();
   }
 
   /** Reads what these commits changed. They must be in order, and fit one transaction together. */
@@ -198,7 +186,7 @@ final class ClientHistory implements History {
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
-  private static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
+  static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
     long[] buckets =
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
@@ -220,8 +208,7 @@ final class ClientHistory implements History {
           if (bytes[0] > Limits.TRANSACTION_BYTES) {
             throw new LimitExceededException(
                 ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
-                        + " can write. Nothing was changed. The values can be read as of commit %d.")
-                    .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
+                        + " can write. Nothing was changed. Use `undo` for that commit.").formatted(commit, Limits.TRANSACTION_BYTES));
           }
         };
     forEachChange(reads, commit, ids, keeper, keep);
@@ -229,13 +216,13 @@ final class ClientHistory implements History {
     return ChangeList.inOrder(changes);
   }
 
-  private static long[] changedBy(CommitRecord record) {
+  static long[] changedBy(CommitRecord record) {
     return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
         .toArray();
   }
 
   /** Keeps only the later values meanwhile, which one transaction's limit bounds. */
-  private static void forEachChange(
+  static void forEachChange(
       PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));

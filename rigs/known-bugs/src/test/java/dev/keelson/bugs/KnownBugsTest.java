@@ -61,11 +61,13 @@ class KnownBugsTest {
       strings = {
         "ClosedSnapshotIsPinnedAgain",
         "DownloadOnACloggedLinkLosesLock",
+        "ImportOfManyRoots",
         "IndexOutgrowsItsShare",
         "OriginalReturnsWithItsName",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
         "SnapshotOnOneDisk",
+        "UndoOfLargeDeletion",
         "UploadOnACloggedLinkLosesLock"
       })
   @Execution(ExecutionMode.CONCURRENT)

@@ -259,14 +259,15 @@ class HistoryTest {
   }
 
   @Test
-  void anUndoThatNoTransactionCanHoldIsRefusedBeforeAllIsFetched() {
+  void anUndoThatNoTransactionCanHoldTakesSeveral() {
     long[] meshes =
         LongStream.range(0, 96).map(_ -> ANN.update(tx -> tx.create(new byte[1 << 20]))).toArray();
     long deletion = ANN.write(tx -> LongStream.of(meshes).forEach(tx::delete));
     try (Database small = Database.connect(CLUSTER.options().withCacheBytes(16 << 20))) {
-      assertThatThrownBy(() -> small.history().undo(deletion))
-          .isInstanceOf(LimitExceededException.class);
-      assertThat(small.stats().bytesReceived()).isLessThan(80L << 20);
+      assertThat(small.history().undo(deletion)).isGreaterThan(deletion + 1);
+    }
+    for (long mesh : meshes) {
+      assertThat(BOB.<byte[]>read(view -> view.get(mesh))).hasSize(1 << 20);
     }
   }
 

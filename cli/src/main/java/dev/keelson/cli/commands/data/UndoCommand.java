@@ -4,6 +4,7 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.table.UndoCommits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -11,7 +12,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "undo",
     description = "Put back what a commit changed, in a new commit.",
-    footer = "%nIt changes nothing if any of the commit's objects has changed since.")
+    footer =
+        "%nIt changes nothing if any of the commit's objects has changed since. An undo of over 64 MiB"
+            + " takes several commits. If that is interrupted, run it again to finish it.")
 public final class UndoCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
@@ -24,6 +27,15 @@ public final class UndoCommand extends Subcommand {
       long undoing = database.history().undo(commit);
       if (undoing == Commit.NONE) {
         out().printf("Commit %d changed nothing, so there is nothing to undo.%n", commit);
+      } else if (!database
+          .history()
+          .commit(undoing)
+          .message()
+          .equals(UndoCommits.MESSAGE + commit)) {
+        out()
+            .printf(
+                "Commit %d finished undoing commit %d. `keelson log` lists its parts.%n",
+                undoing, commit);
       } else {
         out().printf("Commit %d undid commit %d.%n", undoing, commit);
       }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -34,12 +35,18 @@ final class Constraints {
   }
 
   void checkUnique(long table, StoredIndex index, TableKey key, long member) {
+    checkUnique(table, index, key, member, holder -> false);
+  }
+
+  /** The same, but for holders that will have given the key up. */
+  void checkUnique(
+      long table, StoredIndex index, TableKey key, long member, LongPredicate givesUp) {
     if (index.spec().kind() != IndexSpec.Kind.UNIQUE || key.hasNull()) {
       return;
     }
     Entries.Scan holders = reader.startingWith(table, index, key.values());
     for (Entry holder = holders.next(); holder != null; holder = holders.next()) {
-      if (holder.id() != member) {
+      if (holder.id() != member && !givesUp.test(holder.id())) {
         throw new DuplicateKeyException(
             "%s and %s cannot both have the key \"%s\" in the %s"
                 .formatted(name(holder.id()), name(member), key, index.spec()),
@@ -64,6 +71,11 @@ final class Constraints {
 
   /** For an object that is no longer in this table. */
   void checkUnused(long table, long target) {
+    checkUnused(table, target, user -> false);
+  }
+
+  /** The same, but for users that will have given their references up. */
+  void checkUnused(long table, long target, LongPredicate givesUp) {
     Set<Long> tables = new TreeSet<>(tablesUsing(table));
     reader.writes().forEach(written -> tables.addAll(written.tables()));
     TableKey key = TableKey.EMPTY.and(new TableKey.Reference(target));
@@ -75,7 +87,9 @@ final class Constraints {
         if (index.spec().restricts()) {
           Entries.Scan scan = reader.startingWith(using, index, key);
           while (users.size() < MOST_USERS && scan.next() instanceof Entry user) {
-            users.add(user.id());
+            if (!givesUp.test(user.id())) {
+              users.add(user.id());
+            }
           }
         }
       }

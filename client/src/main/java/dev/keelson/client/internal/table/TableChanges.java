@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -73,14 +74,22 @@ public final class TableChanges {
    * the caller must not commit if there are any.
    */
   public List<Long> dropCreated(Transaction tx) {
+    List<Long> later = laterMembers(tx, member -> false);
+    if (later.isEmpty()) {
+      created.keySet().forEach(table -> Dropper.deleteEmpty(tx, table));
+    }
+    return later;
+  }
+
+  /** Some members of the created tables, other than those that will leave. */
+  public List<Long> laterMembers(View view, LongPredicate leaves) {
     List<Long> later = new ArrayList<>();
     for (long table : created.keySet()) {
-      Entries.Scan members = TableReader.of(tx).startingWith(table, IndexSpec.MEMBERS, List.of());
+      Entries.Scan members = TableReader.of(view).startingWith(table, IndexSpec.MEMBERS, List.of());
       while (later.size() < MOST_NAMED && members.next() instanceof Entry member) {
-        later.add(member.id());
-      }
-      if (later.isEmpty()) {
-        Dropper.deleteEmpty(tx, table);
+        if (!leaves.test(member.id())) {
+          later.add(member.id());
+        }
       }
     }
     return later;

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.txn;
+import java.util.Arrays;
 
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
@@ -685,6 +686,16 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
       placement.end(true);
       placement = null;
     }
+  }
+
+  /** Reads which of these objects do not exist, without fetching large values. */
+  public List<Long> findAbsent(long[] ids) {
+    PageMasks wanted = new PageMasks();
+    Arrays.stream(ids).forEach(wanted::add);
+    return lock.call(() -> {
+      prefetchVersions(wanted);
+      return Arrays.stream(ids).filter(id -> { if (writes.get(id) instanceof Write write) { return write.kind() == Write.Kind.DELETE; } locate(id, Need.VERSION); return !at.exists(); }).boxed().toList();
+    });
   }
 
   /** Points at an object without reading it. */

@@ -114,7 +114,10 @@ final class SumChange {
 
     TreeSet<Long> notes = new TreeSet<>(now);
     if (toNote.floor(horizon(now)) != null || toClear.floor(horizon(now)) != null) {
-      throw refusal(commit, "has had too many undos to tell whether this one was made already");
+      throw refusal(
+          commit,
+          "remembers only its last %d undos, and cannot tell whether this one was made already. Correct it with an addition"
+              .formatted(MOST_UNDONE));
     } else if (toNote.stream().anyMatch(notes::contains) || !notes.containsAll(toClear)) {
       throw refusal(commit, "has had this change undone already");
     }

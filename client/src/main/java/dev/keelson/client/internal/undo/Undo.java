@@ -27,11 +27,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -66,6 +69,8 @@ public final class Undo implements Function<Tx, Boolean> {
 
   /** An undo by release 0.3.0 may have changed the range of a node that it did not write. */
   private final boolean wasUndo;
+
+  private LongPredicate linksLeft = target -> true;
 
   private final List<Long> changedObjects = new ArrayList<>();
   private final List<String> changedRoots = new ArrayList<>();
@@ -179,6 +184,36 @@ public final class Undo implements Function<Tx, Boolean> {
         Arrays.stream(ids), indexes.stream().mapToLong(difference -> difference.index.root()));
   }
 
+  /** Tells of each root and entry that the commit changed what it led to before and after, or 0. */
+  public void forEachLink(BiConsumer<Long, Long> each) {
+    roots.forEach(root -> each.accept(orZero(root.before), orZero(root.after)));
+    for (EntryDifference index : indexes) {
+      index.after().forEach((key, id) -> each.accept(orZero(index.before().get(key)), id));
+    }
+  }
+
+  private static long orZero(@Nullable Long id) {
+    return id == null ? 0 : id;
+  }
+
+  /** Whether it changed entries that {@link #forEachLink} cannot tell of. */
+  public boolean hasUnknownLinks() {
+    return !wholeNodes.isEmpty();
+  }
+
+  /** Puts back only the roots and entries that the commit made lead to these objects. */
+  public void revertLinksTo(Tx tx, LongPredicate targets) {
+    forgetChanged();
+    revertRoots(tx, targets);
+    indexes.forEach(difference -> revertEntries(tx, difference, targets));
+    checkNoneChanged();
+  }
+
+  /** Leaves out what {@link #revertLinksTo} puts back in another transaction. */
+  public void skipLinksTo(LongPredicate targets) {
+    linksLeft = targets.negate();
+  }
+
   /**
    * All that an undo needs of a value that the commit left. An ordinary object's is only compared,
    * so a digest will do, and an undo then takes no more memory than a commit of the earlier values.
@@ -211,10 +246,7 @@ public final class Undo implements Function<Tx, Boolean> {
    *
    * @param merges may take back the change of an ordinary object in its own way, and says if it has
    */
-  public void putBack(Tx tx, LongPredicate merges) {
-    changedObjects.clear();
-    changedRoots.clear();
-    changedEntries.clear();
+  public void putBack(Tx tx, LongPredicate merges) { forgetChanged();
     tx.prefetch(
         LongStream.concat(
                 Stream.concat(
@@ -233,14 +265,16 @@ public final class Undo implements Function<Tx, Boolean> {
             Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
       }
     }
-    roots.forEach(root -> revertRoot(tx, root));
+    revertRoots(tx, linksLeft);
     changedObjects.addAll(tables.changedSince(tx));
     revertWholeNodes(tx);
-    indexes.forEach(difference -> revertEntries(tx, difference));
-    revertSums(tx);
-    if (isRefused()) {
-      throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
+    for (EntryDifference difference : indexes) {
+      if (revertEntries(tx, difference, linksLeft) && difference.isCreation()) {
+        deleteIndex(tx, difference.index);
+      }
     }
+    revertSums(tx);
+    checkNoneChanged();
     additions.forEach(sum -> sum.revertAddition(tx, commit, wasEverUndone));
   }
 
@@ -249,10 +283,10 @@ public final class Undo implements Function<Tx, Boolean> {
     try {
       TableHook.of(tx).finish(true);
     } catch (ConstraintException e) {
-      throw refusal(e, e.members());
+      throw refusal(commit, e, e.members());
     } catch (NoSuchObjectException | IllegalArgumentException e) {
       // A member's table has been dropped, or its earlier value does not fit a later index.
-      throw refusal(e, List.of());
+      throw refusal(commit, e, List.of());
     }
     List<Long> laterMembers = tables.dropCreated(tx);
     if (!laterMembers.isEmpty()) {
@@ -260,7 +294,9 @@ public final class Undo implements Function<Tx, Boolean> {
     }
   }
 
-  private UndoRefusedException refusal(RuntimeException cause, List<Long> inTheWay) {
+  /** A refusal for what the tables have thrown. */
+  public static UndoRefusedException refusal(
+      long commit, RuntimeException cause, List<Long> inTheWay) {
     var refusal = new UndoRefusedException(commit, String.valueOf(cause.getMessage()), inTheWay);
     refusal.initCause(cause);
     return refusal;
@@ -300,33 +336,39 @@ public final class Undo implements Function<Tx, Boolean> {
     }
   }
 
-  private void revertEntries(Tx tx, EntryDifference difference) {
+  /** Tells whether nothing was in the way. */
+  private boolean revertEntries(Tx tx, EntryDifference difference, LongPredicate targets) {
     IndexId index = difference.index;
     if (tx.get(index.root()) == null) {
       changedObjects.add(index.root());
-      return;
+      return false;
     }
+    NavigableMap<Object, Long> after = new TreeMap<>(difference.after());
+    after.values().removeIf(id -> !targets.test(id));
     Tree tree = new Tree(tx, index);
-    tree.prefetchLeaves(difference.after().keySet());
+    tree.prefetchLeaves(after.keySet());
     int changedBefore = changedEntries.size();
-    difference
-        .after()
-        .forEach(
-            (key, id) -> {
-              if (tree.get(key) != id) {
-                onChanged(index, key);
-              }
-            });
+    after.forEach(
+        (key, id) -> {
+          if (tree.get(key) != id) {
+            onChanged(index, key);
+          }
+        });
     if (changedEntries.size() > changedBefore) {
-      return;
+      return false;
     }
-    tree.change(difference.before());
-    if (difference.isCreation()) {
-      if (tree.scan(KeyRange.ALL, true).next() instanceof Entry later) {
-        onChanged(index, later.key());
-      } else {
-        tree.delete();
-      }
+    NavigableMap<Object, Long> before = new TreeMap<>(difference.before());
+    before.keySet().retainAll(after.keySet());
+    tree.change(before);
+    return true;
+  }
+
+  private void deleteIndex(Tx tx, IndexId index) {
+    Tree tree = new Tree(tx, index);
+    if (tree.scan(KeyRange.ALL, true).next() instanceof Entry later) {
+      onChanged(index, later.key());
+    } else {
+      tree.delete();
     }
   }
 
@@ -347,8 +389,16 @@ public final class Undo implements Function<Tx, Boolean> {
     }
   }
 
-  private boolean isRefused() {
-    return !(changedObjects.isEmpty() && changedRoots.isEmpty() && changedEntries.isEmpty());
+  private void forgetChanged() {
+    changedObjects.clear();
+    changedRoots.clear();
+    changedEntries.clear();
+  }
+
+  private void checkNoneChanged() {
+    if (!(changedObjects.isEmpty() && changedRoots.isEmpty() && changedEntries.isEmpty())) {
+      throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
+    }
   }
 
   private static boolean isOfSum(History.Change change) {
@@ -356,6 +406,12 @@ public final class Undo implements Function<Tx, Boolean> {
         ? IndexNodes.isOfSum(change.after())
         : IndexNodes.isOfSum(change.before())
             && (change.after() == null || IndexNodes.isOfSum(change.after()));
+  }
+
+  private void revertRoots(Tx tx, LongPredicate targets) {
+    roots.stream()
+        .filter(root -> targets.test(orZero(root.after)))
+        .forEach(root -> revertRoot(tx, root));
   }
 
   private void revertRoot(Tx tx, RootChange root) {

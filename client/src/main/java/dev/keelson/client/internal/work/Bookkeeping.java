@@ -92,6 +92,16 @@ public final class Bookkeeping {
         : null;
   }
 
+  /** Whether a load has this object in its journal, or fills its page. */
+  public boolean isOfLoad(long id) {
+    return loadRecordedIn(id) != null || loadFilling(id) != null;
+  }
+
+  /** Whether it is the head of an alternative, or the list of those. */
+  public boolean listsAlternative(long id) {
+    return alternatives.containsKey(id) || isDirectory(id);
+  }
+
   /** The name of the alternative that has, or last had, this head. */
   @Nullable String alternativeWithHead(long id) {
     return alternatives.get(id);

@@ -1,4 +1,5 @@
 package dev.keelson.client.internal.work;
+import java.util.function.LongPredicate;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.UndoRefusedException;
@@ -33,6 +34,7 @@ public final class UndoPlan {
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
    * @param messages gives those of later commits
+   * @param isUnlinked as {@link Undo#skipLinksTo} takes it
    */
   public static Function<Tx, Boolean> of(
       long commit,
@@ -41,7 +43,8 @@ public final class UndoPlan {
       Bookkeeping books,
       Alternatives all,
       LongFunction<String> messages,
-      BooleanSupplier wasEverUndone) {
+      BooleanSupplier wasEverUndone,
+      LongPredicate isUnlinked) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -60,7 +63,7 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
-    checkFillsNoLoad(undo, commit, books);
+    undo.skipLinksTo(isUnlinked); checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }

@@ -1,4 +1,4 @@
-package dev.keelson.bugs.cases;
+package dev.keelson.bugs.fixed;
 
 import dev.keelson.bugs.Cluster;
 import dev.keelson.bugs.Rig;
@@ -7,7 +7,7 @@ import dev.keelson.client.internal.view.Roots;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** An export can be imported, however many roots it has. */
+/** An export of more roots than an import can set says so, and the import stores nothing. */
 final class ImportOfManyRoots {
   public static void main(String[] args) {
     Rig.run(
@@ -21,12 +21,15 @@ final class ImportOfManyRoots {
                 .values()
                 .forEach(names -> db.write(tx -> names.forEach(name -> tx.setRoot(name, id))));
           }
-          from.must("KEELSON_JAVA_OPTS=-Xmx2g $K export ship.jsonl");
+          Cluster.Ran export = from.must("KEELSON_JAVA_OPTS=-Xmx2g $K export ship.jsonl");
+          Rig.expect(export.text().contains("cannot be imported"), "the export says so", export);
           from.cli("local", "stop");
 
           Cluster to = Cluster.local("to", "--nodes", "1");
           Cluster.Ran ran = to.sh("KEELSON_JAVA_OPTS=-Xmx2g $K import ship.jsonl");
-          Rig.expect(ran.code() == 0, "the export is imported", ran);
+          Rig.expect(ran.code() != 0 && ran.text().contains("roots do not fit"), "a refusal", ran);
+          long newest = to.connect().history().newest();
+          Rig.expect(newest == 0, "nothing is stored", newest);
         });
   }
 }
