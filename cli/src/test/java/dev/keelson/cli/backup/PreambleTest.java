@@ -2,6 +2,8 @@ package dev.keelson.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Described;
 import dev.keelson.protocol.Reply.Described.Epoch;
 import java.util.List;
@@ -28,7 +30,8 @@ class PreambleTest {
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
         Section.Part.WHOLE,
-        Section.Past.UNKNOWN);
+        Section.Past.UNKNOWN,
+        Areas.NONE);
   }
 
   private static Described withEpochs(Epoch... epochs) {
@@ -45,6 +48,7 @@ class PreambleTest {
         List.of(epochs),
         false,
         List.of(),
-        List.of());
+        List.of(),
+        Reply.Scope.FULL);
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Ids;
 import dev.keelson.client.LimitExceededException;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
@@ -25,6 +26,9 @@ import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Rights;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -156,7 +160,7 @@ final class ClientHistory implements History {
     long objects = 0;
     long bytes = 0;
     for (long commit : commits.reversed()) {
-      CommitRecord record = new CommitLogReader(reads).record(commit);
+      CommitRecord record = wholeRecord(reads, commit);
       Map<Long, Change> whole = new HashMap<>();
       List<Change> changes = new ArrayList<>();
       for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
@@ -191,6 +195,7 @@ final class ClientHistory implements History {
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    roots.values().removeIf(id -> !reads.cache().rights().mayRead(Ids.page(id)));
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
@@ -214,6 +219,18 @@ final class ClientHistory implements History {
     forEachChange(reads, commit, ids, keeper, keep);
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return ChangeList.inOrder(changes);
+  }
+
+  /** Undoing only the part that a group can see would leave a state that nobody made. */
+  static CommitRecord wholeRecord(PastReads reads, long commit) {
+    CommitRecord record = new CommitLogReader(reads).record(commit);
+    Rights rights = reads.cache().rights();
+    if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
+      throw new AccessDeniedException(
+          "Commit %d changed objects outside the areas of the group %s"
+              .formatted(commit, rights.group()));
+    }
+    return record;
   }
 
   static long[] changedBy(CommitRecord record) {

@@ -73,7 +73,7 @@ final class UndoCall {
     this.reads = reads;
     this.commit = commit;
     log = new CommitLogReader(reads);
-    record = log.record(commit);
+    record = ClientHistory.wholeRecord(reads, commit);
     books = ClientHistory.bookkeepingAt(reads, commit);
   }
 
@@ -202,7 +202,10 @@ final class UndoCall {
 
   /** A lock, which is brief, is met only by the part that it stops. */
   private void checkUnclaimed(UndoParts plan) {
-    ClientClaims claims = client.transactions.claims;
+    if (reads.cache().rights().isRestricted()) {
+return; // It may not list claims, and meets them as it does locks.
+}
+ClientClaims claims = client.transactions.claims;
     Set<Long> own = claims.list(true).stream().map(Claim::number).collect(Collectors.toSet());
     for (Claim claim : claims.list(false)) {
       if (!own.contains(claim.number()) && claim.brokenBy().isEmpty()) {

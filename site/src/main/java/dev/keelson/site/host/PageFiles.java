@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,13 @@ final class PageFiles implements PageStore, AutoCloseable {
   public boolean contains(long page) {
     synchronized (index) {
       return index.containsKey(page);
+    }
+  }
+
+  @Override
+  public boolean containsAny(LongPredicate pages) {
+    synchronized (index) {
+      return index.keySet().longStream().map(PageStore::pageOf).anyMatch(pages);
     }
   }
 

@@ -34,6 +34,9 @@ public final class ImportCommand extends Subcommand {
   @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
   private boolean replaceRoots;
 
+  @Option(names = "--area", description = "Put the objects in this area. Default: in none.")
+  private String area = "";
+
   @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
 
@@ -64,7 +67,7 @@ public final class ImportCommand extends Subcommand {
   }
 
   private ClientOptions options() {
-    return connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES);
+    return connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES).withArea(area);
   }
 
   private InputStream gunzip(InputStream input) throws IOException {

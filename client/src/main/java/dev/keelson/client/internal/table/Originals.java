@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -45,6 +46,11 @@ final class Originals {
   Originals(View view, long start, Copier.Shared shared) {
     this.view = view;
     this.shared = shared;
+    addFrom(start);
+  }
+
+  /** Also takes all that this object leads to. */
+  void addFrom(long start) {
     meet(start);
     for (long[] level = takeLevel(); level.length > 0; level = takeLevel()) {
       for (int from = 0; from < level.length; from += OBJECTS_A_FETCH) {
@@ -55,6 +61,17 @@ final class Originals {
       }
     }
     sharedMembers.forEach(this::checkIsNotCopiedWhole);
+  }
+
+  /** One of these objects that a reference has led to, if any has. */
+  OptionalLong firstMetAmong(PageMasks others) {
+    for (int i = 0; i < others.pageCount(); i++) {
+      long both = others.maskOf(others.page(i)) & met.maskOf(others.page(i));
+      if (both != 0) {
+        return OptionalLong.of(Ids.of(others.page(i), Long.numberOfTrailingZeros(both)));
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private void checkIsNotCopiedWhole(long table, long member) {
