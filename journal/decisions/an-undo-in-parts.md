@@ -2,6 +2,11 @@
 
 This holds. It replaces the refusal in [A large deletion cannot be undone](../undo-of-a-large-deletion.md).
 
+It was taken out once, when [an independent model tester](../measurements/independent-test-of-large-undos.md) found two wrong results, and put back with these changes:
+
+- The nodes of a deleted index were spread over the parts. Undoing only some of those parts left a live index with 2,095 of 5,000 entries. All its nodes now return in the last part, so a deleted index must fit one transaction.
+- The last part put entries back for objects that a colleague had deleted midway. It now stops unless all returned objects still exist. Leaving those entries out would have finished the undo, but the nodes of a deleted index cannot be filtered.
+
 **Problem.** A deletion carries no values, so one commit can delete 100,000 objects of 16 MiB. Its undo had to write them back in one transaction of 64 MiB, and so refused.
 The earlier entry tried a larger transaction, which killed the nodes at 320 MB, and found that every atomic design changes the data folder, recovery and repair.
 
@@ -32,7 +37,7 @@ The earlier entry tried a larger transaction, which killed the nodes at 320 MB, 
 
 **What is left.**
 
-- A group must fit one transaction. No order of true values keeps `restrict()` on a cycle of over 64 MiB, so that is refused before anything changes. So are changes to roots, indexes and sets of over 64 MiB. A deleted index does not count, since its inner nodes return like objects, before its root.
+- A group must fit one transaction. No order of true values keeps `restrict()` on a cycle of over 64 MiB, so that is refused before anything changes. So are changes to roots, indexes and sets of over 64 MiB.
 - Readers see the parts, and a sum disagrees with the objects until the last.
 - Nothing pins the history between a crash and the next run.
 - Any commit can imitate a part's message. The undo then leaves that commit's objects as they are.
