@@ -62,6 +62,7 @@ final class AlternativeKeeper implements Keeper {
           .forEach(edit -> edits.put(edit.serial, edit));
     }
     edits.values().forEach(state.log::add);
+    state.shared.recent.stayFromNow(state.log.cache);
   }
 
   @Override
