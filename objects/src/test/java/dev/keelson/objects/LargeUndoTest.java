@@ -256,31 +256,46 @@ class LargeUndoTest {
     long last = db.history().undo(mistake);
     assertThat(stateAt(last)).isEqualTo(stateAt(mistake - 1));
     try (var earlier = db.history().asOf(last - 1)) {
-      assertThat(earlier.raw().get(register.id())).isNull(); }
+      assertThat(earlier.raw().get(register.id())).isNull();
+    }
 
-    db.history().commitsAfter(mistake).toList().reversed().forEach(part -> db.history().undo(part.number()));
+    db.history()
+        .commitsAfter(mistake)
+        .toList()
+        .reversed()
+        .forEach(part -> db.history().undo(part.number()));
     assertThat(db.<byte[]>read(view -> view.raw().get(register.id()))).isNull();
     assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
   }
 
   @Test
   void noEntryReturnsForAnObjectThatWasDeletedAgainMidway() {
-    List<Ref<Drawing>> spare = IntStream.range(0, 40).mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), 2 << 20)))).toList();
+    List<Ref<Drawing>> spare =
+        IntStream.range(0, 40)
+            .mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), 2 << 20))))
+            .toList();
     Ref<Drawing> loose = db.update(tx -> tx.create(drawing("loose", List.of(), 1)));
     db.write(tx -> spare.forEach(each -> register.put(tx, "k" + each.id(), each)));
-    long mistake = db.write(tx -> {
-      spare.forEach(each -> register.remove(tx, "k" + each.id()));
-      spare.forEach(tx::delete);
-      tx.modify(loose, old -> old.small("changed", List.of()));
-    });
+    long mistake =
+        db.write(
+            tx -> {
+              spare.forEach(each -> register.remove(tx, "k" + each.id()));
+              spare.forEach(tx::delete);
+              tx.modify(loose, old -> old.small("changed", List.of()));
+            });
     try (var _ = colleague.lock(loose);
-        Keelson hasty = Keelson.of(database.connect(database.options().withTimeout(Duration.ofSeconds(8))))) {
-      assertThatThrownBy(() -> hasty.history().undo(mistake)).isInstanceOf(UndoIncompleteException.class);
+        Keelson hasty =
+            Keelson.of(database.connect(database.options().withTimeout(Duration.ofSeconds(8))))) {
+      assertThatThrownBy(() -> hasty.history().undo(mistake))
+          .isInstanceOf(UndoIncompleteException.class);
     }
-    Ref<Drawing> gone = spare.stream().filter(each -> db.read(v -> v.find(each)).isPresent()).findAny().get();
+    Ref<Drawing> gone =
+        spare.stream().filter(each -> db.read(v -> v.find(each)).isPresent()).findAny().get();
     long deletion = colleague.write(tx -> tx.delete(gone));
 
-    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoIncompleteException.class).hasMessageContaining("object " + gone.id());
+    assertThatThrownBy(() -> db.history().undo(mistake))
+        .isInstanceOf(UndoIncompleteException.class)
+        .hasMessageContaining("object " + gone.id());
     assertThat(stateAt(db.history().newest()).entries()).isEmpty();
 
     db.history().undo(deletion);

@@ -1,19 +1,14 @@
 package dev.keelson.client.internal;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.Ids;
-import dev.keelson.client.LimitExceededException;
 
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.UndoCommits;
-import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
@@ -21,7 +16,6 @@ import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
-import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
@@ -30,6 +24,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Rights;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +209,8 @@ final class ClientHistory implements History {
           if (bytes[0] > Limits.TRANSACTION_BYTES) {
             throw new LimitExceededException(
                 ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
-                        + " can write. Nothing was changed. Use `undo` for that commit.").formatted(commit, Limits.TRANSACTION_BYTES));
+                        + " can write. Nothing was changed. Use `undo` for that commit.")
+                    .formatted(commit, Limits.TRANSACTION_BYTES));
           }
         };
     forEachChange(reads, commit, ids, keeper, keep);

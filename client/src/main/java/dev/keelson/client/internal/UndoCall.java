@@ -11,7 +11,6 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.UndoParts.Part;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.ClientClaims;
@@ -25,19 +24,15 @@ import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
-import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -165,11 +160,13 @@ final class UndoCall {
       int count = committed.size() + parts.size();
       for (int i = 0; i < parts.size(); i++) {
         Function<Tx, Boolean> body = bodyFor(plan, links, parts.get(i), parts);
-        List<Long> linked = linkedBy(plan, links, parts.get(i), i == parts.size() - 1); String message = UndoCommits.messageOfPart(commit, count - parts.size() + i + 1, count);
+        List<Long> linked = linkedBy(plan, links, parts.get(i), i == parts.size() - 1);
+        String message = UndoCommits.messageOfPart(commit, count - parts.size() + i + 1, count);
         long number =
             update(
                 tx -> {
-                  boolean result = body.apply(tx); checkStillThere(tx, linked.stream().mapToLong(id -> id));
+                  boolean result = body.apply(tx);
+                  checkStillThere(tx, linked.stream().mapToLong(id -> id));
                   tx.setMessage(message);
                   return result;
                 });
@@ -188,7 +185,12 @@ final class UndoCall {
     }
     Set<Long> created = plan.createdIn(part);
     List<Long> linked = new ArrayList<>();
-    links.forEachLink((earlier, later) -> { if (created.contains(later)) { linked.add(earlier); } });
+    links.forEachLink(
+        (earlier, later) -> {
+          if (created.contains(later)) {
+            linked.add(earlier);
+          }
+        });
     return linked;
   }
 
@@ -203,9 +205,9 @@ final class UndoCall {
   /** A lock, which is brief, is met only by the part that it stops. */
   private void checkUnclaimed(UndoParts plan) {
     if (reads.cache().rights().isRestricted()) {
-return; // It may not list claims, and meets them as it does locks.
-}
-ClientClaims claims = client.transactions.claims;
+      return; // It may not list claims, and meets them as it does locks.
+    }
+    ClientClaims claims = client.transactions.claims;
     Set<Long> own = claims.list(true).stream().map(Claim::number).collect(Collectors.toSet());
     for (Claim claim : claims.list(false)) {
       if (!own.contains(claim.number()) && claim.brokenBy().isEmpty()) {
@@ -273,8 +275,8 @@ ClientClaims claims = client.transactions.claims;
   }
 
   /**
-   * Stops before a root or an entry returns for an object that an earlier part has brought
-   * back, and that a colleague has deleted again.
+   * Stops before a root or an entry returns for an object that an earlier part has brought back,
+   * and that a colleague has deleted again.
    */
   private void checkStillThere(Tx tx, LongStream objects) {
     long[] deleted = LongStream.of(record.deleted()).sorted().toArray();

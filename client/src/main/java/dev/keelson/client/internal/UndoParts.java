@@ -7,8 +7,8 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.format.IndexNodes;
-import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.TableChanges;
 import dev.keelson.client.internal.table.UndoConstraints;
 import dev.keelson.client.internal.undo.Undo;
@@ -85,7 +85,7 @@ final class UndoParts {
   private final Map<Long, Pending> pending = new TreeMap<>();
   private final List<Change> structures = new ArrayList<>();
   private final List<Long> deletedObjects = new ArrayList<>();
-private final Pending last = new Pending(0, null);
+  private final Pending last = new Pending(0, null);
 
   /** Sorts the commit's objects from its structures. */
   UndoParts(PastReads reads, long commit, long[] written, long[] deleted, Bookkeeping books) {
@@ -113,7 +113,7 @@ private final Pending last = new Pending(0, null);
   /** A deleted index returns whole, or undoing one part would leave it with some of its nodes. */
   private void sortDeleted(long[] deleted, Bookkeeping books) {
     List<Long> tableNodes = new ArrayList<>();
-    
+
     reads.forEachObject(
         commit - 1,
         deleted,
@@ -161,16 +161,18 @@ private final Pending last = new Pending(0, null);
   }
 
   /** Whether the commit changed any root, index or set. */
-boolean hasLinks() {
-return structures.stream().anyMatch(change -> !IndexNodes.isOfSum(change.before()) && !IndexNodes.isOfSum(change.after()));
-}
+  boolean hasLinks() {
+    return structures.stream()
+        .anyMatch(
+            change -> !IndexNodes.isOfSum(change.before()) && !IndexNodes.isOfSum(change.after()));
+  }
 
-/** The ordinary objects that the commit deleted. */
-List<Long> deletedObjects() {
-return deletedObjects;
-}
+  /** The ordinary objects that the commit deleted. */
+  List<Long> deletedObjects() {
+    return deletedObjects;
+  }
 
-/** The undo of the structures, for its roots and entries. */
+  /** The undo of the structures, for its roots and entries. */
   Undo links() {
     return new Undo(commit, "", structures(), () -> false);
   }

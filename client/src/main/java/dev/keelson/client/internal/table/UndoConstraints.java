@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.table;
-import dev.keelson.client.internal.format.Membership;
 
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.txn;
-import java.util.Arrays;
 
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
@@ -31,6 +30,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -703,10 +703,21 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   public List<Long> findAbsent(long[] ids) {
     PageMasks wanted = new PageMasks();
     Arrays.stream(ids).forEach(wanted::add);
-    return lock.call(() -> {
-      prefetchVersions(wanted);
-      return Arrays.stream(ids).filter(id -> { if (writes.get(id) instanceof Write write) { return write.kind() == Write.Kind.DELETE; } locate(id, Need.VERSION); return !at.exists(); }).boxed().toList();
-    });
+    return lock.call(
+        () -> {
+          prefetchVersions(wanted);
+          return Arrays.stream(ids)
+              .filter(
+                  id -> {
+                    if (writes.get(id) instanceof Write write) {
+                      return write.kind() == Write.Kind.DELETE;
+                    }
+                    locate(id, Need.VERSION);
+                    return !at.exists();
+                  })
+              .boxed()
+              .toList();
+        });
   }
 
   /** Points at an object without reading it. */

@@ -246,7 +246,8 @@ public final class Undo implements Function<Tx, Boolean> {
    *
    * @param merges may take back the change of an ordinary object in its own way, and says if it has
    */
-  public void putBack(Tx tx, LongPredicate merges) { forgetChanged();
+  public void putBack(Tx tx, LongPredicate merges) {
+    forgetChanged();
     tx.prefetch(
         LongStream.concat(
                 Stream.concat(

@@ -1,5 +1,4 @@
 package dev.keelson.client.internal.work;
-import java.util.function.LongPredicate;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.UndoRefusedException;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -63,7 +63,8 @@ public final class UndoPlan {
             message,
             withWholeAlternatives(commit, changes, books, returning),
             wasEverUndone);
-    undo.skipLinksTo(isUnlinked); checkFillsNoLoad(undo, commit, books);
+    undo.skipLinksTo(isUnlinked);
+    checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }
