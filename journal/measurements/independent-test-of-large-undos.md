@@ -27,3 +27,12 @@ The loser of the two at once says that the undo is unfinished and should be run 
 ## Not tried
 
 Several nodes or shards, a node's crash, network faults, a full disk or the history's end; large replacements rather than deletions; declared references; claims and locks; alternatives, imports and copies; small heaps; commits of very many small objects; Python; and a large commit made by 0.6.0.
+
+## The second test
+
+Another independent model tester tried the mended undo on four real nodes, and found no wrong result. Six random commits of about 80 MB were undone with the leader killed, with all nodes killed, and with two undos at once. Each ended byte for byte as before, also when it was taken back and undone again.
+
+- The undo of a large alternative's save or drop was refused with a false reason. It is now a stated limit.
+- An object whose field leads to a deleted index can return before that index does. Readers then get `NoSuchObjectException` until the last part.
+
+It did not try an undo by a group, a full disk, the history's end or Python.

@@ -240,6 +240,20 @@ class LargeUndoTest {
   }
 
   @Test
+  void theDropOfAnAlternativeThatNoTransactionHoldsIsRefused() {
+    try (ObjectEditingSession large = db.alternative("large")) {
+      for (int i = 0; i < 9; i++) {
+        large.write("mesh", tx -> tx.create(drawing("d", List.of(), 8 << 20)));
+      }
+    }
+    db.dropAlternative("large");
+    long drop = db.history().newest();
+
+    assertThatThrownBy(() -> db.history().undo(drop)).isInstanceOf(LimitExceededException.class).hasMessageContaining("design alternative");
+    assertThat(db.history().newest()).isEqualTo(drop);
+  }
+
+  @Test
   void aDeletedIndexReturnsWholeWithTheLastPart() {
     draw(new Random(7));
     Map<String, Ref<Drawing>> entries =

@@ -145,7 +145,10 @@ final class UndoCall {
     // The pin keeps the earlier values, which the undo's own writes could push out of the history.
     try (Snapshot pin = PastView.open(reads, commit - 1)) {
       UndoParts plan = new UndoParts(reads, commit, record.written(), record.deleted(), books);
-      List<Part> parts;
+      if (Arrays.stream(record.deleted()).anyMatch(books::listsAlternative)) {
+throw plan.tooLarge("a design alternative and all else that the commit changed");
+}
+List<Part> parts;
       try (Snapshot now = PastView.open(reads, reads.newest())) {
         parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()));
       }
