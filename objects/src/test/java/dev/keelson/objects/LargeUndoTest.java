@@ -249,7 +249,9 @@ class LargeUndoTest {
     db.dropAlternative("large");
     long drop = db.history().newest();
 
-    assertThatThrownBy(() -> db.history().undo(drop)).isInstanceOf(LimitExceededException.class).hasMessageContaining("design alternative");
+    assertThatThrownBy(() -> db.history().undo(drop))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("design alternative");
     assertThat(db.history().newest()).isEqualTo(drop);
   }
 

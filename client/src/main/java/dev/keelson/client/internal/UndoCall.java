@@ -146,9 +146,9 @@ final class UndoCall {
     try (Snapshot pin = PastView.open(reads, commit - 1)) {
       UndoParts plan = new UndoParts(reads, commit, record.written(), record.deleted(), books);
       if (Arrays.stream(record.deleted()).anyMatch(books::listsAlternative)) {
-throw plan.tooLarge("a design alternative and all else that the commit changed");
-}
-List<Part> parts;
+        throw plan.tooLarge("a design alternative and all else that the commit changed");
+      }
+      List<Part> parts;
       try (Snapshot now = PastView.open(reads, reads.newest())) {
         parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()));
       }
