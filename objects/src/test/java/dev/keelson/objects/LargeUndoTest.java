@@ -242,8 +242,9 @@ class LargeUndoTest {
   @Test
   void theDropOfAnAlternativeThatNoTransactionHoldsIsRefused() {
     try (ObjectEditingSession large = db.alternative("large")) {
-      for (int i = 0; i < 9; i++) {
-        large.write("mesh", tx -> tx.create(drawing("d", List.of(), 8 << 20)));
+      for (int i = 0; i < 6; i++) {
+        Ref<Drawing> old = db.update(tx -> tx.create(drawing("old", List.of(), 7 << 20)));
+        large.write("mesh", tx -> tx.put(old, drawing("new", List.of(), (7 << 20) + 1)));
       }
     }
     db.dropAlternative("large");
