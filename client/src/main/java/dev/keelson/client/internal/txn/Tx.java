@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.PageMasks;
+
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -22,6 +24,8 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -398,6 +402,27 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
       placement.end(true);
       placement = null;
     }
+  }
+
+  /** Reads which of these objects do not exist, without fetching large values. */
+  public List<Long> findAbsent(long[] ids) {
+    PageMasks wanted = new PageMasks();
+    Arrays.stream(ids).forEach(wanted::add);
+    return lock.call(
+        () -> {
+          prefetchVersions(wanted);
+          return Arrays.stream(ids)
+              .filter(
+                  id -> {
+                    if (writes.get(id) instanceof Write write) {
+                      return write.kind() == Write.Kind.DELETE;
+                    }
+                    locate(id, Need.VERSION);
+                    return !at.exists();
+                  })
+              .boxed()
+              .toList();
+        });
   }
 
   /** Tells of each id that the written objects hold, or that has been given a root's name. */
