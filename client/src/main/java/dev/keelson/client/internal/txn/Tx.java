@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.PageMasks;
-
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -12,6 +10,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.txn.CommitHook.LateWrites;
