@@ -26,11 +26,12 @@ public final class Delta {
       int keep = Arrays.mismatch(from, at, shared, to, at, shared);
       int start = keep < 0 ? shared : at + keep;
       int stop = start;
-      while (stop < end && !agree(from, to, stop, shared)) {
+      int most = start + to.length / 2 - out.size();
+      while (stop < end && stop <= most && !agree(from, to, stop, shared)) {
         // A long run is crossed in growing strides, so that a rewritten value costs little.
         stop = Math.min(end, stop + 1 + (stop - start) / 64);
       }
-      if (out.size() + stop - start > to.length / 2) {
+      if (stop > most) {
         return null;
       }
       out.writeVarLong(start - at);

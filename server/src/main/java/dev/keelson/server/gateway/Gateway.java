@@ -345,7 +345,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   private List<NodeStatus.Measure> gauges() {
     return List.of(
-        Gauge.SESSIONS.of(sessions.all().stream().filter(session -> session.open).count()),
+        Gauge.SESSIONS.of(sessions.openCount()),
         Gauge.INTEREST_BYTES.of(sessions.interest().bytes()),
         Gauge.VALUE_CACHE_BYTES.of(values.bytes() + fetches.sharedBytes()),
         Gauge.COMMITS_IN_FLIGHT.of(commits.inFlight()),

@@ -152,7 +152,7 @@ final class Openings implements LedgerView.Listener {
     if (!ledger.sites().isEmpty()) {
       session.link.send(new Answer(0, null, new Reply.Sites(SiteFeeds.sitesFor(session, ledger))));
     }
-    session.open = true;
+    sessions.open(session);
     context.count(Counter.SESSIONS_OPENED);
     boolean trusted =
         request.identity() == ledger.identity()

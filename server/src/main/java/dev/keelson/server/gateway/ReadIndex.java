@@ -124,7 +124,7 @@ final class ReadIndex {
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
       lostAtProbeMicros = ticker.lostMicros();
-      boolean unloaded = sessions.all().stream().noneMatch(session -> session.open);
+      boolean unloaded = sessions.openCount() == 0;
       core.whenPresent(() -> onProbed(unloaded));
     }
   }

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
 import dev.keelson.server.gateway.commit.Writer;
 import dev.keelson.server.gateway.session.Backlogs;
 import dev.keelson.server.gateway.session.Session;
@@ -52,6 +53,15 @@ final class Writers {
     bySession.keySet().removeIf(session -> session.closed);
   }
 
+  private static boolean isAmong(List<Version> versions, long id) {
+    for (Version version : versions) {
+      if (version.id() == id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private final class OfSession extends Writer {
     private final Session session;
 
@@ -77,7 +87,7 @@ final class Writers {
             session,
             call,
             reply,
-            id -> conflict.newer().stream().anyMatch(newer -> newer.id() == id));
+            id -> isAmong(conflict.newer(), id));
       } else {
         sessions.answer(session, call, reply);
       }

@@ -52,6 +52,7 @@ public final class Generation {
   private volatile byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
   private int used;
   private long bytes;
+  private int versions;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
@@ -63,6 +64,10 @@ public final class Generation {
 
   long bytes() {
     return bytes + 48L * heads.size() + pages.bytes();
+  }
+
+  int versions() {
+    return versions;
   }
 
   int pages() {
@@ -106,6 +111,7 @@ public final class Generation {
     System.arraycopy(value, 0, chunk, used + VALUE, length);
     boolean isFirst = heads.put(id, (long) (chunks.length - 1) << 32 | used);
     used += size;
+    versions++;
     bytes += size;
     return isFirst;
   }

@@ -118,7 +118,7 @@ public final class History {
      * table.
      */
     public void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
-      table = new TableValues();
+      table = new TableValues(versions.generation().versions());
       versions.forEachNewest(wantsShard, table.noting(visitor));
     }
 
@@ -212,8 +212,12 @@ public final class History {
   }
 
   public boolean needsCheckpoint() {
-    return checkpointRequested
-        || spans.stream().anyMatch(span -> isAwaitingFile(span) && !span.triedReserve);
+    for (Span span : spans) {
+      if (isAwaitingFile(span) && !span.triedReserve) {
+        return true;
+      }
+    }
+    return checkpointRequested;
   }
 
   private boolean isAwaitingFile(Span span) {

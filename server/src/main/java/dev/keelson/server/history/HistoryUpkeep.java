@@ -101,7 +101,8 @@ public final class HistoryUpkeep {
   public boolean needsCheckpoint() {
     return backfill.needsCheckpoint()
         || history.needsCheckpoint()
-        || kept().unconfirmed().stream().anyMatch(baseline -> baseline.serial() > cutBaseline);
+        || (kept().lastSerial() > cutBaseline
+        && kept().unconfirmed().stream().anyMatch(baseline -> baseline.serial() > cutBaseline));
   }
 
   /** What to do once a checkpoint that starts now is stored. */
@@ -164,7 +165,8 @@ public final class HistoryUpkeep {
 
   /** The same, while the shard lacks a baseline. That may last for ever. */
   public boolean lacksRoomForBaseline() {
-    return backfill
+    return !kept().baselines().isEmpty()
+        && backfill
         .troubledShards()
         .mapToObj(backfill::standingOf)
         .anyMatch(standing -> standing.lacksRoomForPin() && standing.lacksBaseline());

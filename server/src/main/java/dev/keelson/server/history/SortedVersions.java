@@ -118,7 +118,7 @@ final class SortedVersions {
   }
 
   private LongArrayList sort(long[] all) {
-    LongArrayList sorted = new LongArrayList(all.length);
+    LongArrayList sorted = new LongArrayList(all.length > 1 ? generation.versions() : 1);
     long[] next = new long[Math.min(BATCH, all.length)];
     LongArrayList[] keys = new LongArrayList[next.length];
     Arrays.setAll(keys, _ -> new LongArrayList());

@@ -35,6 +35,9 @@ public class LedgerView {
   private Ledger ledger =
       new Ledger(Ledger.Image.founded(0, new Topology(List.of(), List.of(), 0)));
 
+  private List<Topology.Node> listedNodes = List.of();
+  private List<Integer> members = List.of();
+
   /** A view of no database yet, which will remember this many changes, a power of two. */
   public LedgerView(int rememberedChanges) {
     changes = new ChangeLog(rememberedChanges, 0);
@@ -75,9 +78,15 @@ public class LedgerView {
     return ledger.topology().everyNode().stream().map(Topology.Node::id).toList();
   }
 
-  /** The nodes of the main site. */
+  /** The nodes of the main site. Every read index asks, so the list is kept. */
+  @SuppressWarnings("ReferenceEquality")
   public final List<Integer> members() {
-    return ledger.topology().nodes().stream().map(Topology.Node::id).toList();
+    List<Topology.Node> nodes = ledger.topology().nodes();
+    if (nodes != listedNodes) {
+      listedNodes = nodes;
+      members = nodes.stream().map(Topology.Node::id).toList();
+    }
+    return members;
   }
 
   public final void apply(Batch batch) {

@@ -82,6 +82,10 @@ final class SpeculativeState {
   /** Whether the open batch holds more than plain commits, and so leaves with this step. */
   private boolean isUrgent;
 
+  // What is among its commands.
+  private boolean hasCommit;
+  private boolean hasTimestamp;
+
   /** Whether the open batch was begun in an earlier step. */
   private boolean hasGathered;
 
@@ -226,7 +230,9 @@ final class SpeculativeState {
         !(command instanceof Command.Commit
             || command instanceof Command.Writes
             || command instanceof Command.Message);
+    hasTimestamp |= command instanceof Command.Timestamp;
     if (command instanceof Command.Commit commit) {
+      hasCommit = true;
       changes.add(commit, ledger.commitNumber());
       context.count(Counter.COMMITS_UNDATED, stamps.millis() == UNDATED ? 1 : 0);
       batchIds += commit.idCount();
@@ -399,9 +405,9 @@ final class SpeculativeState {
 
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
-    if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
+    if (hasCommit) {
       // Some were sent after the batch was opened. But a time that a client is told must stand.
-      if (commands.stream().noneMatch(Command.Timestamp.class::isInstance)) {
+      if (!hasTimestamp) {
         stamps.catchUp(context.now());
       }
       logTime();
@@ -421,6 +427,8 @@ final class SpeculativeState {
     answers = new ArrayList<>();
     answeredByFeed = 0;
     commands.clear();
+    hasCommit = false;
+    hasTimestamp = false;
     batchIds = 0;
     batchBytes = 0;
     open = false;

@@ -51,7 +51,7 @@ class ReadIndexTest {
     Values values = new Values(context, feed, new HotObjects(feed), new ShardReader(context, feed));
     Sessions sessions = new Sessions(context, feed, values);
     Session session = sessions.connect(TestSessions.unheard(1).link);
-    session.open = true;
+    sessions.open(session);
     Ticker ticker = new Ticker();
     ReadIndex readIndex =
         new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions, ticker);

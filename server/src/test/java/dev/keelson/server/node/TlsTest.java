@@ -11,6 +11,7 @@ import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.Principal;
+import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,9 +25,11 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +95,53 @@ class TlsTest {
         new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
       caller.greet(new Hello.Client("root")).expectService();
       assertThat(node.connected.take().principal()).isEqualTo(ada(issued));
+    }
+  }
+
+  @Test
+  void callsArriveWholeHoweverTheirRecordsAreCutAndKeysAreRenewed() throws Exception {
+    node.answerer = request -> new Reply.Committed(((Request.Forget) request).pages().length);
+    SplittableRandom random = new SplittableRandom(5);
+    HeldSocket held = new HeldSocket();
+    SSLSocket secured = secure(held);
+
+    try (Caller caller = new Caller(secured).greet(new Hello.Client("root"))) {
+      for (int longestPieceBits : new int[] {6, 14, 24}) {
+        int[] sizes = random.ints(20, 0, 18).map(bits -> random.nextInt(1 << bits)).toArray();
+        held.hold();
+        for (int size : sizes) {
+          caller.send(1, new Request.Forget(new long[size]));
+          if (size % 3 == 0) {
+            secured.startHandshake(); // In TLS 1.3 that renews the keys.
+          }
+        }
+        byte[] records = held.release();
+        for (int at = 0, to; at < records.length; at = to) {
+          to = Math.min(records.length, at + 1 + random.nextInt(1 << longestPieceBits));
+          held.getOutputStream().write(records, at, to - at);
+        }
+        for (int size : sizes) {
+          assertThat(caller.read(Wire.ANSWER).reply()).isEqualTo(new Reply.Committed(size));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRecordThatWasChangedOnItsWayEndsTheConnectionUnanswered() throws Exception {
+    HeldSocket held = new HeldSocket();
+
+    try (Caller caller = new Caller(secure(held)).greet(new Hello.Client("root"))) {
+      caller.expectService();
+      held.hold();
+      caller.send(2, new Request.Register());
+      byte[] record = held.release();
+      record[record.length / 2] ^= 1;
+      held.getOutputStream().write(record);
+
+      caller.expectEnd();
+      assertThat(node.closed.take()).isSameAs(node.connected.take());
+      assertThat(node.measure("connections_dropped")).isEqualTo(1);
     }
   }
 
@@ -200,6 +250,38 @@ class TlsTest {
   private Puppet start(int id) throws Exception {
     return new Puppet(
         Puppet.config(id, folder).withCredentials(authority.issue("node-" + id, "node")));
+  }
+
+  private SSLSocket secure(Socket plain) throws Exception {
+    SSLSocketFactory ada = socketsOf(authority.issue("ada", "reader"));
+    plain.connect(Addresses.resolve(node.config.listen()));
+    return (SSLSocket) ada.createSocket(plain, "db.example", plain.getPort(), true);
+  }
+
+  /** A socket whose output the test can take, to send it in its own way. */
+  private static final class HeldSocket extends Socket {
+    private final ByteArrayOutputStream kept = new ByteArrayOutputStream();
+    private boolean holds;
+
+    void hold() {
+      kept.reset();
+      holds = true;
+    }
+
+    byte[] release() {
+      holds = false;
+      return kept.toByteArray();
+    }
+
+    @Override
+    public OutputStream getOutputStream() throws IOException {
+      return new FilterOutputStream(super.getOutputStream()) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          (holds ? kept : out).write(bytes, offset, length);
+        }
+      };
+    }
   }
 
   private Caller callWith(Path credentials) throws IOException {

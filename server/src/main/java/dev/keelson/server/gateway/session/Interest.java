@@ -168,15 +168,13 @@ public final class Interest {
     long sum = 0;
     for (long id : ids) {
       long page = Ids.page(id);
-      Segment segment = segmentOf(page);
-      sum +=
-          wholes(extent(page)).touch(extent(page))
-              + segment.lone.touch(page)
-              + segment.parts.touch(page);
-    }
-    for (long id : ids) {
-      long page = Ids.page(id);
-      sum += wholes(extent(page)).touchHolders(extent(page), bit(page));
+      if (held.mayHaveWhole(page)) {
+        sum += wholes(extent(page)).touch(extent(page));
+      }
+      if (held.mayHavePart(page)) {
+        Segment segment = segmentOf(page);
+        sum += segment.lone.touch(page) + segment.parts.touch(page);
+      }
     }
     loaded = sum;
   }
@@ -219,8 +217,10 @@ public final class Interest {
   void collectHolders(long id, IntArrayList seats) {
     seats.clear();
     long page = Ids.page(id);
-    if (held.mayHave(page)) {
+    if (held.mayHaveWhole(page)) {
       wholes(extent(page)).collect(extent(page), bit(page), seats);
+    }
+    if (held.mayHavePart(page)) {
       collectPartHolders(page, Ids.bit(id), seats);
     }
   }
@@ -258,9 +258,9 @@ public final class Interest {
     if (nextHeld instanceof PageFilter next) {
       for (long work = 0; filtered < segments.length && work < SWEEP_WEIGHT; filtered++) {
         Segment segment = segments[filtered];
-        segment.wholes.forEach(next::addAll);
-        segment.lone.forEachPage(next::add);
-        segment.parts.forEach((page, _) -> next.add(page));
+        segment.wholes.forEach(next::addWholes);
+        segment.lone.forEachPage(next::addPart);
+        segment.parts.forEach((page, _) -> next.addPart(page));
         work += segment.weight();
       }
       if (filtered == segments.length) {
@@ -268,13 +268,6 @@ public final class Interest {
         nextHeld = null;
         rebuildAtPages = Math.max(FEW_PAGES, held.size() + held.size() / 2);
       }
-    }
-  }
-
-  private void noteHeld(long extent, long pages) {
-    held.addAll(extent, pages);
-    if (nextHeld != null) {
-      nextHeld.addAll(extent, pages);
     }
   }
 
@@ -326,7 +319,10 @@ public final class Interest {
     Holders wholes = wholes(extent);
     weight -= wholes.weight();
     wholes.set(session.seat, extent, after);
-    noteHeld(extent, after);
+    held.addWholes(extent, after);
+    if (nextHeld != null) {
+      nextHeld.addWholes(extent, after);
+    }
     weight += wholes.weight();
     charge(session, before, after);
   }
@@ -337,7 +333,12 @@ public final class Interest {
       weight -= segment.weight();
       boolean isLone = segment.lone.trySet(session.seat, page, after);
       segment.parts.set(session.seat, page, isLone ? 0 : after);
-      noteHeld(extent(page), after == 0 ? 0 : bit(page));
+      if (after != 0) {
+        held.addPart(page);
+        if (nextHeld != null) {
+          nextHeld.addPart(page);
+        }
+      }
       weight += segment.weight();
       charge(session, before, after);
     }

@@ -53,6 +53,8 @@ public final class Sessions implements Backlogs.Listener {
 
   private long watchedPages;
   private int lastNumber;
+  private long opened;
+  private long closed;
 
   public Sessions(AgentContext context, LedgerView feed, Values values) {
     this.context = context;
@@ -79,8 +81,26 @@ public final class Sessions implements Backlogs.Listener {
     return session;
   }
 
+  public void open(Session session) {
+    if (!session.open && !session.closed) {
+      opened++;
+    }
+    session.open = true;
+  }
+
+  /** How many sessions are open. */
+  public long openCount() {
+    return opened - closed;
+  }
+
+  /** Rises whenever a session is opened, or an open one is closed. */
+  long turnover() {
+    return opened + closed;
+  }
+
   public void close(Session session) {
     if (!session.closed) {
+      closed += session.open ? 1 : 0;
       session.closed = true;
       backlogs.clear(session);
       watch(session, ObjectSet.EMPTY);

@@ -19,12 +19,21 @@ public final class TableValues {
   private static final int OVERHEAD_BYTES = 16;
 
   /** For each value in order, its id, number and offset. */
-  private final LongArrayList entries = new LongArrayList();
+  private final LongArrayList entries;
 
   private int next;
   private long table;
   private long valueBytes;
   private long otherBytes;
+
+  /** No values. */
+  public TableValues() {
+    this(0);
+  }
+
+  public TableValues(int mostValues) {
+    entries = new LongArrayList(3 * mostValues);
+  }
 
   /** Passes objects on to a visitor, and notes where they go if that writes a table. */
   public ObjectVisitor noting(ObjectVisitor visitor) {

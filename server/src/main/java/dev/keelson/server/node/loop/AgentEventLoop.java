@@ -9,9 +9,12 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -28,8 +31,27 @@ final class AgentEventLoop extends AbstractEventLoop implements IoEventLoop {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Runnable runTasks = this::runTasks;
 
+  /** By the handle with which each channel registers. */
+  private final Map<IoHandle, InputShortcut> shortcuts = new ConcurrentHashMap<>();
+
   AgentEventLoop(AgentRunner agent) {
     this.agent = agent;
+  }
+
+  /** Registers a channel for the first time. */
+  ChannelFuture adopt(Channel channel) {
+    if (channel.unsafe() instanceof EpollIoHandle handle) {
+      shortcuts.put(handle, new InputShortcut(handle));
+      Background.whenDone(channel.closeFuture(), () -> shortcuts.remove(handle));
+    }
+    return register(channel);
+  }
+
+  void readWith(Channel channel, AgentRunner.SocketReader reader) {
+    if (channel.unsafe() instanceof IoHandle handle
+        && shortcuts.get(handle) instanceof InputShortcut shortcut) {
+      shortcut.reader = reader;
+    }
   }
 
   @Override
@@ -77,7 +99,7 @@ final class AgentEventLoop extends AbstractEventLoop implements IoEventLoop {
   @Override
   public Future<IoRegistration> register(IoHandle handle) {
     agent.checkOwner();
-    return current().register(handle);
+    return current().register(shortcuts.get(handle) instanceof InputShortcut own ? own : handle);
   }
 
   @Override

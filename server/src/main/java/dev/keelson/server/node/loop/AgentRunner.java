@@ -35,6 +35,12 @@ public final class AgentRunner {
     CORE
   }
 
+  /** Reads a socket that has input, on the agent's thread. */
+  public interface SocketReader {
+    /** Returns false if the stream has ended, which the channel is then left to find. */
+    boolean readSocket();
+  }
+
   private static final class Recurring {
     final long periodMicros;
     final Runnable job;
@@ -188,13 +194,19 @@ public final class AgentRunner {
           channels.add(channel);
           Background.whenDone(channel.closeFuture(), () -> channels.remove(channel));
           Background.whenDone(
-              sockets.register(channel),
+              sockets.adopt(channel),
               () -> {
                 if (channel.isActive()) {
                   then.run();
                 }
               });
         });
+  }
+
+  /** Has an adopted channel's input go to the reader and not its pipeline, if it is on epoll. */
+  public void readWith(Channel channel, SocketReader reader) {
+    checkOwner();
+    sockets.readWith(channel, reader);
   }
 
   /**

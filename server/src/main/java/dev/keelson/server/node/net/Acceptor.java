@@ -266,7 +266,6 @@ final class Acceptor implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         channel.setOption(ChannelOption.TCP_NODELAY, true);
-        channel.setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers());
         if (settings.tls() instanceof Tls tls) {
           channel
               .pipeline()

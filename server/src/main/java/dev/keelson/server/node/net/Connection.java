@@ -2,11 +2,13 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Output;
+import dev.keelson.server.node.loop.AgentRunner;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * in one system call. Every read, send, flush and completed write checks the thread, and halts the
  * node if it is another.
  */
-abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink {
+abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink, AgentRunner.SocketReader {
   final Channel channel;
   final Traffic traffic;
   private final Frames frames;
-
+  private final @Nullable Inlet inlet;
   private final Outlet outlet;
 
   /** The frames of this step that the outlet has not been given yet. */
@@ -38,6 +40,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     this.channel = channel;
     this.traffic = traffic;
     frames = new Frames(traffic.scratch, this);
+    inlet = Inlet.of(channel, traffic.buffers);
     outlet = new Outlet(channel, traffic.buffers, bytes -> changeBacklog(-bytes));
   }
 
@@ -130,15 +133,22 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     onEnd();
   }
 
+  @Override
+  public final boolean readSocket() {
+    try {
+      if (inlet == null || !inlet.read(this::read)) {
+        return false;
+      }
+      onInputPaused();
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+    }
+    return true;
+  }
+
   final void read(ByteBuf input) {
     try {
-      traffic.runner.checkOwner();
-      if (!ended) {
-        gotInput = true;
-        receivedBytes += input.readableBytes();
-        traffic.bytesReceived += input.readableBytes();
-        frames.read(input);
-      }
+      read(input.nioBuffer());
     } catch (RuntimeException e) {
       fail(e);
     } finally {
@@ -153,10 +163,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    if (!ended && (!gotInput || frames.isInFrame())) {
-      onPartialInput();
-    }
-    gotInput = false;
+    onInputPaused();
   }
 
   @Override
@@ -167,6 +174,23 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     fail(cause);
+  }
+
+  private void read(ByteBuffer input) {
+    traffic.runner.checkOwner();
+    if (!ended) {
+      gotInput = true;
+      receivedBytes += input.remaining();
+      traffic.bytesReceived += input.remaining();
+      frames.read(input);
+    }
+  }
+
+  private void onInputPaused() {
+    if (!ended && (!gotInput || frames.isInFrame())) {
+      onPartialInput();
+    }
+    gotInput = false;
   }
 
   private void fail(Throwable cause) {

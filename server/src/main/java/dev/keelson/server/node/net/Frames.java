@@ -2,7 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Cuts a stream into frames. Memory grows with what has arrived, not with what was announced. */
@@ -41,12 +41,12 @@ final class Frames {
   }
 
   /** Consumes all of the input, or throws {@link MalformedException}. */
-  void read(ByteBuf input) {
-    while (input.isReadable()) {
+  void read(ByteBuffer input) {
+    while (input.hasRemaining()) {
       if (lengthBytes < Integer.BYTES) {
         readLength(input);
-      } else if (filled == 0 && length <= Math.min(input.readableBytes(), scratch.length)) {
-        input.readBytes(scratch, 0, length);
+      } else if (filled == 0 && length <= Math.min(input.remaining(), scratch.length)) {
+        input.get(scratch, 0, length);
         finish(scratch, length);
       } else {
         readPart(input);
@@ -54,12 +54,12 @@ final class Frames {
     }
   }
 
-  private void readLength(ByteBuf input) {
-    if (lengthBytes == 0 && input.readableBytes() >= Integer.BYTES) {
-      length = input.readInt();
+  private void readLength(ByteBuffer input) {
+    if (lengthBytes == 0 && input.remaining() >= Integer.BYTES) {
+      length = input.getInt();
       lengthBytes = Integer.BYTES;
     } else {
-      length = length << 8 | input.readUnsignedByte();
+      length = length << 8 | Byte.toUnsignedInt(input.get());
       lengthBytes++;
     }
     if (lengthBytes == Integer.BYTES && (length < 1 || length > Limits.FRAME_BYTES)) {
@@ -68,19 +68,19 @@ final class Frames {
     }
   }
 
-  private void readPart(ByteBuf input) {
+  private void readPart(ByteBuffer input) {
     if (filled == 0) {
       kept = sink.keepsFrame(length) ? length : Math.min(length, HEAD_BYTES);
     }
-    int count = Math.min(input.readableBytes(), length - filled);
+    int count = Math.min(input.remaining(), length - filled);
     int copied = Math.clamp(kept - filled, 0, count);
     if (copied > 0) {
       if (filled + copied > partial.length) {
         partial = Arrays.copyOf(partial, (int) Math.min(kept, 4L * (filled + copied)));
       }
-      input.readBytes(partial, filled, copied);
+      input.get(partial, filled, copied);
     }
-    input.skipBytes(count - copied);
+    input.position(input.position() + count - copied);
     filled += count;
     if (filled == length) {
       finish(partial, kept);

@@ -138,6 +138,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
       channel.pipeline().replace(this, null, opened);
       channel.config().setAutoRead(true);
       Tls.onExpiry(channel, why -> arrival.agent.submit(() -> opened.onExpired(why)));
+      arrival.agent.readWith(channel, opened);
       opened.read(received);
     }
   }

@@ -18,35 +18,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending side of a socket. While nothing is queued, a modest write goes straight to the kernel
- * through buffers that all of an agent's sockets share. That touches no pool, promise or queue of
- * the socket's own, each of which would miss the processor's cache. Netty takes everything else.
+ * through the {@link SocketBuffers}. Netty takes everything else.
  */
 final class Outlet {
   /** The most that is written directly. */
-  static final int DIRECT_BYTES = 128 << 10;
+  static final int DIRECT_BYTES = SocketBuffers.BYTES;
 
   private static final int CHUNK_BYTES = 256 << 10;
-
-  /** What one agent's sockets share. */
-  static final class Buffers {
-    private final ByteBuffer plain = ByteBuffer.allocateDirect(DIRECT_BYTES);
-
-    /** An engine wants room for a whole record, however little it is given. */
-    private final ByteBuffer sealed = ByteBuffer.allocateDirect(DIRECT_BYTES + (32 << 10));
-  }
 
   private final Channel channel;
   private final @Nullable Socket socket;
   private final @Nullable ChannelHandlerContext tls;
   private final @Nullable SSLEngine engine;
-  private final Buffers buffers;
+  private final SocketBuffers buffers;
   private final IntConsumer onWritten;
 
   /** The writes that Netty has. */
   private int queued;
 
   /** {@code onWritten} hears how many more bytes the kernel has taken, or will never take. */
-  Outlet(Channel channel, Buffers buffers, IntConsumer onWritten) {
+  Outlet(Channel channel, SocketBuffers buffers, IntConsumer onWritten) {
     this.channel = channel;
     this.buffers = buffers;
     this.onWritten = onWritten;
@@ -71,9 +62,10 @@ final class Outlet {
       channel.flush();
       return;
     }
-    ByteBuffer out = buffers.plain.clear().put(bytes, 0, length).flip();
-    out = engine == null ? out : seal(engine, out);
-    out.position(socket.send(out, 0, out.limit()));
+    buffers.plain.bytes.clear().put(bytes, 0, length).flip();
+    SocketBuffers.Buffer sent = engine == null ? buffers.plain : seal(engine);
+    sent.send(socket);
+    ByteBuffer out = sent.bytes;
     if (out.hasRemaining()) {
       ByteBuf rest = channel.alloc().directBuffer(out.remaining()).writeBytes(out);
       queued++;
@@ -92,15 +84,17 @@ final class Outlet {
         && waiting.totalPendingWriteBytes() == 0;
   }
 
-  private ByteBuffer seal(SSLEngine sealer, ByteBuffer plain) throws SSLException {
-    ByteBuffer sealed = buffers.sealed.clear();
+  private SocketBuffers.Buffer seal(SSLEngine sealer) throws SSLException {
+    ByteBuffer plain = buffers.plain.bytes;
+    ByteBuffer sealed = buffers.sealed.bytes.clear();
     while (plain.hasRemaining()) {
       SSLEngineResult result = sealer.wrap(plain, sealed);
       if (result.getStatus() != SSLEngineResult.Status.OK || result.bytesProduced() == 0) {
         throw new SSLException("its TLS session has ended");
       }
     }
-    return sealed.flip();
+    sealed.flip();
+    return buffers.sealed;
   }
 
   private void onDequeued(int bytes) {

@@ -4,8 +4,8 @@ import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.wire.PeerMessage;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -52,7 +52,7 @@ final class PeerConnection extends Connection {
       send(frames);
     } else {
       new Frames(new byte[0], (bytes, length) -> send(PeerMessage.CODEC.decode(bytes, 0, length)))
-          .read(Unpooled.wrappedBuffer(frames.array(), 0, frames.size()));
+          .read(ByteBuffer.wrap(frames.array(), 0, frames.size()));
     }
   }
 

@@ -13,7 +13,7 @@ final class Traffic {
   final AgentRunner runner;
   final ConnectionFaults connectionFaults;
   final byte[] scratch = new byte[64 << 10];
-  final Outlet.Buffers buffers = new Outlet.Buffers();
+  final SocketBuffers buffers = new SocketBuffers();
 
   // Other threads may read these, for metrics.
   long bytesSent;

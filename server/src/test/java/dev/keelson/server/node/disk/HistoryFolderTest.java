@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ReadFailedException;
@@ -11,10 +12,15 @@ import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryFolderTest {
@@ -44,6 +50,31 @@ class HistoryFolderTest {
         worked = store.merge(() -> new Space(0, 100 * MIB, 90 * MIB));
       }
       assertThat(history.unsharedBytes()).isEqualTo(tableBytes);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aTableThatOnlyTheHistoryHasLeavesThePageCacheAndCanStillBeRead(@TempDir Path folder)
+      throws Exception {
+    assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs");
+    byte[] value = new byte[MIB];
+    new SplittableRandom(1).nextBytes(value);
+    try (StoreOnDisk disk = new StoreOnDisk(folder)) {
+      disk.store(
+          new Checkpoint(() -> new byte[0], List.of(), to -> to.visit(64, 1, value, 0, MIB)));
+      assertThat(disk.history().share(7, 1)).isPositive();
+
+      disk.store(new Checkpoint(() -> new byte[0], List.of(0), _ -> {}));
+      disk.tidy();
+
+      try (FileChannel file = FileChannel.open(folder.resolve("history/0000000000000007"));
+          Arena arena = Arena.ofConfined()) {
+        assertThat(file.map(FileChannel.MapMode.READ_ONLY, 0, MIB, arena).isLoaded()).isFalse();
+      }
+      byte[] read = new byte[MIB];
+      assertThat(disk.history().read(7, Long.BYTES, read)).isTrue();
+      assertThat(read).isEqualTo(value);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
+import dev.keelson.server.node.disk.io.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,14 +115,19 @@ public final class Tables implements Closeable {
 
   /**
    * Closes a table, which ends the reads of it, and keeps its file as a spare unless the history
-   * shares it.
+   * shares it. The history seldom reads it, so its pages go to the next tables. Otherwise those
+   * would push out pages that are read, or take memory that a virtual machine has yet to touch.
    */
   void retire(Table table) throws IOException {
     known.remove(table.number());
     bySize.remove(table);
     table.close();
     Spare file = new Spare(pathOf(table.number()), table.bytes());
-    (spares.size() < MAX_SPARES && !isShared(file.path()) ? spares : unwanted).add(file);
+    boolean isShared = isShared(file.path());
+    if (isShared) {
+      PageCache.evict(file.path());
+    }
+    (spares.size() < MAX_SPARES && !isShared ? spares : unwanted).add(file);
     deleteUnwanted();
   }
 
