@@ -83,11 +83,7 @@ final class Writers {
     @Override
     protected void answer(long call, Reply reply) {
       if (reply instanceof Reply.Conflict conflict) {
-        sessions.answer(
-            session,
-            call,
-            reply,
-            id -> isAmong(conflict.newer(), id));
+        sessions.answer(session, call, reply, id -> isAmong(conflict.newer(), id));
       } else {
         sessions.answer(session, call, reply);
       }

@@ -102,7 +102,7 @@ public final class HistoryUpkeep {
     return backfill.needsCheckpoint()
         || history.needsCheckpoint()
         || (kept().lastSerial() > cutBaseline
-        && kept().unconfirmed().stream().anyMatch(baseline -> baseline.serial() > cutBaseline));
+            && kept().unconfirmed().stream().anyMatch(baseline -> baseline.serial() > cutBaseline));
   }
 
   /** What to do once a checkpoint that starts now is stored. */
@@ -167,9 +167,9 @@ public final class HistoryUpkeep {
   public boolean lacksRoomForBaseline() {
     return !kept().baselines().isEmpty()
         && backfill
-        .troubledShards()
-        .mapToObj(backfill::standingOf)
-        .anyMatch(standing -> standing.lacksRoomForPin() && standing.lacksBaseline());
+            .troubledShards()
+            .mapToObj(backfill::standingOf)
+            .anyMatch(standing -> standing.lacksRoomForPin() && standing.lacksBaseline());
   }
 
   /**

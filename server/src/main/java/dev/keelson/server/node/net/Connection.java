@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * in one system call. Every read, send, flush and completed write checks the thread, and halts the
  * node if it is another.
  */
-abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink, AgentRunner.SocketReader {
+abstract class Connection extends ChannelInboundHandlerAdapter
+    implements Frames.Sink, AgentRunner.SocketReader {
   final Channel channel;
   final Traffic traffic;
   private final Frames frames;

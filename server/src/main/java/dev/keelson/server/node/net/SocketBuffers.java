@@ -30,7 +30,8 @@ final class SocketBuffers {
 
     /** Sends as much of what remains as the kernel takes. */
     void send(Socket socket) throws IOException {
-      bytes.position(bytes.position() + socket.sendAddress(address, bytes.position(), bytes.limit()));
+      bytes.position(
+          bytes.position() + socket.sendAddress(address, bytes.position(), bytes.limit()));
     }
   }
 
