@@ -42,6 +42,7 @@ import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.UpdateAttempt;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OfflineView;
@@ -57,7 +58,6 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Write;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,7 +116,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     refiller = new Refiller(session, revalidator, this::awaitSaved);
     transactions =
         new Transactions(
-            session, fetcher, refiller, Bookkeeping.GUARD, TableHook::new, timeoutNanos);
+            session,
+            fetcher,
+            refiller,
+            Bookkeeping.GUARD,
+            TableHook::new,
+            options.area(),
+            timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;
@@ -228,7 +234,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     bodies.checkOutside("begin");
     return inOneHistory(
         cache -> {
-          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true);
+          Tx tx =
+              new Tx(
+                  transactions,
+                  cache,
+                  runner.readIndexToBegin(cache),
+                  UpdateAttempt.Start.FRESH,
+                  true);
           tx.awaitPicturesFrom(refiller);
           return tx;
         });
@@ -497,14 +509,12 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   }
 
   @Override
-  public void load(Transaction tx, List<Write> writes) {
-    ((Tx) tx).system().load(writes);
-  }
-
-  @Override
   public long allocate(int pages, long bytes) {
     return new Caller(session, timeoutNanos)
-        .call(cache(), new Request.Allocate(0, pages, bytes), Reply.Allocated.class)
+        .call(
+            cache(),
+            new Request.Allocate(0, pages, bytes, transactions.homeArea(cache())),
+            Reply.Allocated.class)
         .firstPage();
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
@@ -8,7 +9,6 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.UndoCommits;
-import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
@@ -16,13 +16,13 @@ import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
-import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Rights;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHistory implements History {
   /** Says what to keep of a value that a commit has left. */
-  private interface Keeper {
+  interface Keeper {
     byte @Nullable [] keep(long id, byte @Nullable [] value);
   }
 
@@ -147,18 +146,7 @@ final class ClientHistory implements History {
       throw new IllegalArgumentException(
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
-    PastReads reads = reads();
-    CommitRecord record = new CommitLogReader(reads).record(commit);
-    Function<Tx, Boolean> undo =
-        UndoPlan.of(
-            commit,
-            record.message(),
-            changesToUndo(reads, commit, changedBy(record), Undo::fingerprint),
-            bookkeepingAt(reads, commit),
-            new Alternatives(client.transactions, reads.cache()),
-            later -> new CommitLogReader(reads).record(later).message(),
-            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
-    return client.runner.update(reads.cache(), undo).commitNumber();
+    return new UndoCall(client, reads(), commit).run();
   }
 
   /** Reads what these commits changed. They must be in order, and fit one transaction together. */
@@ -168,7 +156,7 @@ final class ClientHistory implements History {
     long objects = 0;
     long bytes = 0;
     for (long commit : commits.reversed()) {
-      CommitRecord record = new CommitLogReader(reads).record(commit);
+      CommitRecord record = wholeRecord(reads, commit);
       Map<Long, Change> whole = new HashMap<>();
       List<Change> changes = new ArrayList<>();
       for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
@@ -198,11 +186,12 @@ final class ClientHistory implements History {
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
-  private static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
+  static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
     long[] buckets =
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    roots.values().removeIf(id -> !reads.cache().rights().mayRead(Ids.page(id)));
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
@@ -220,8 +209,8 @@ final class ClientHistory implements History {
           if (bytes[0] > Limits.TRANSACTION_BYTES) {
             throw new LimitExceededException(
                 ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
-                        + " can write. Nothing was changed. The values can be read as of commit %d.")
-                    .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
+                        + " can write. Nothing was changed. Use `undo` for that commit.")
+                    .formatted(commit, Limits.TRANSACTION_BYTES));
           }
         };
     forEachChange(reads, commit, ids, keeper, keep);
@@ -229,13 +218,25 @@ final class ClientHistory implements History {
     return ChangeList.inOrder(changes);
   }
 
-  private static long[] changedBy(CommitRecord record) {
+  /** Undoing only the part that a group can see would leave a state that nobody made. */
+  static CommitRecord wholeRecord(PastReads reads, long commit) {
+    CommitRecord record = new CommitLogReader(reads).record(commit);
+    Rights rights = reads.cache().rights();
+    if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
+      throw new AccessDeniedException(
+          "Commit %d changed objects outside the areas of the group %s"
+              .formatted(commit, rights.group()));
+    }
+    return record;
+  }
+
+  static long[] changedBy(CommitRecord record) {
     return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
         .toArray();
   }
 
   /** Keeps only the later values meanwhile, which one transaction's limit bounds. */
-  private static void forEachChange(
+  static void forEachChange(
       PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));

@@ -4,7 +4,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
@@ -76,7 +76,7 @@ class LoadGrowthTest {
           LongStream.range(first, first + BATCH_OBJECTS)
               .mapToObj(id -> new Write(id, Write.Kind.BLIND, value))
               .toList();
-      db.write(tx -> ((Client) db).load(tx, writes));
+      db.write(tx -> Writer.load(tx, writes));
       bytes += (long) BATCH_OBJECTS * VALUE_BYTES;
     }
     return bytes;

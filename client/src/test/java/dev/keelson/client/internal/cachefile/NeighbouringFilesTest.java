@@ -16,6 +16,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +105,7 @@ class NeighbouringFilesTest extends ScriptedTest {
   @Test
   void aCopyOfTheLibraryInAnotherClassLoaderFindsTheFileInUse() throws Exception {
     connect();
-    URL[] library = {codeOf(Database.class), codeOf(Ids.class)};
+    URL[] library = {codeOf(Database.class), codeOf(Ids.class), codeOf(Nullable.class)};
     try (var plugin = new URLClassLoader(library, ClassLoader.getPlatformClassLoader())) {
       Class<?> type = plugin.loadClass(ClientOptions.class.getName());
       Object plain =

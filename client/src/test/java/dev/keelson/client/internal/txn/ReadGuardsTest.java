@@ -178,12 +178,13 @@ class ReadGuardsTest extends ScriptedTest {
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
             Bookkeeping.GUARD,
             TableHook::new,
+            "",
             1);
     var making =
         CompletableFuture.runAsync(
             () -> {
               for (int i = 0; i < 100_000; i++) {
-                new Tx(transactions, cache, 0, Tx.Start.FRESH, false).endReading();
+                new Tx(transactions, cache, 0, UpdateAttempt.Start.FRESH, false).endReading();
               }
             });
     while (!making.isDone()) {
