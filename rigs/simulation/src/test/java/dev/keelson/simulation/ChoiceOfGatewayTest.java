@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -82,6 +83,34 @@ final class ChoiceOfGatewayTest {
     assertThat(slow.measure("sessions")).isLessThan(8);
 
     scene.await("its share", () -> slow.measure("sessions") >= 14);
+  }
+
+  @Test
+  void aNodeIsClosedOnlyWhileItIsSlowHoweverOftenThatIs() {
+    startReading(3);
+    Machine slow = busiestFollower();
+
+    for (int time = 0; time < 3; time++) {
+      stealFrom(slow.program(), 10 * SECONDS);
+      scene.world.run(10 * SECONDS);
+      long left = slow.measure("sessions");
+      assertThat(left).isLessThan(8);
+
+      scene.world.run(12 * SECONDS);
+      assertThat(slow.measure("sessions")).isGreaterThan(left + 4);
+    }
+  }
+
+  @Test
+  void aLeaderWithFewCommitsStandsInForASlowGateway() {
+    startReading(6, this::connectToAFollower);
+    Machine leader = scene.leader();
+    assertThat(leader.measure("sessions")).isZero();
+
+    stealFrom(busiestFollower().program(), 10 * SECONDS);
+    scene.world.run(10 * SECONDS);
+
+    assertThat(leader.measure("sessions")).isBetween(5L, busiestFollower().measure("sessions") - 1);
   }
 
   @Test
@@ -231,10 +260,19 @@ final class ChoiceOfGatewayTest {
     }
   }
 
+  private User connectToAFollower() {
+    String[] addresses = scene.followers().stream().map(Machine::address).toArray(String[]::new);
+    return scene.connect(scene.leader(), _ -> ClientOptions.of(addresses).withCacheBytes(1 << 22));
+  }
+
   private void startReading(int nodes) {
+    startReading(nodes, () -> scene.connectAnywhere());
+  }
+
+  private void startReading(int nodes, Supplier<User> connect) {
     scene = new Scene(nodes, 1 << 12);
     scene.world.run(25 * SECONDS); // Nodes that have just started are not judged.
-    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> scene.connectAnywhere()).toList();
+    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> connect.get()).toList();
     long id = users.getFirst().create(1)[0];
     for (User user : users) {
       var _ =
