@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -103,9 +102,10 @@ final class ChoiceOfGatewayTest {
 
   @Test
   void aLeaderWithFewCommitsStandsInForASlowGateway() {
-    startReading(6, this::connectToAFollower);
+    startReading(6);
     Machine leader = scene.leader();
-    assertThat(leader.measure("sessions")).isZero();
+    users.forEach(this::writeNowAndThen);
+    scene.await("the writers' moves to their homes", () -> leader.measure("sessions") == 0);
 
     stealFrom(busiestFollower().program(), 10 * SECONDS);
     scene.world.run(10 * SECONDS);
@@ -260,19 +260,22 @@ final class ChoiceOfGatewayTest {
     }
   }
 
-  private User connectToAFollower() {
-    String[] addresses = scene.followers().stream().map(Machine::address).toArray(String[]::new);
-    return scene.connect(scene.leader(), _ -> ClientOptions.of(addresses).withCacheBytes(1 << 22));
+  private void writeNowAndThen(User user) {
+    long id = user.create(1)[0];
+    var _ =
+        user.start(
+            db -> {
+              while (true) {
+                db.write(tx -> tx.put(id, new byte[8]));
+                user.workstation.sleep(scene.world.spread(500 * MILLIS, SECONDS));
+              }
+            });
   }
 
   private void startReading(int nodes) {
-    startReading(nodes, () -> scene.connectAnywhere());
-  }
-
-  private void startReading(int nodes, Supplier<User> connect) {
     scene = new Scene(nodes, 1 << 12);
     scene.world.run(25 * SECONDS); // Nodes that have just started are not judged.
-    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> connect.get()).toList();
+    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> scene.connectAnywhere()).toList();
     long id = users.getFirst().create(1)[0];
     for (User user : users) {
       var _ =

@@ -16,6 +16,9 @@ final class SlowGateways {
   private static final double FACTOR = 1.5;
   private static final long MARGIN_MICROS = 1_000;
 
+  /** Sound nodes differ by this much. */
+  private static final long QUICK_MARGIN_MICROS = 250;
+
   /** Where most nodes take this long, none has time for more handshakes and checks of caches. */
   private static final long OVERLOAD_MICROS = 100_000;
 
@@ -37,14 +40,14 @@ final class SlowGateways {
         usual >= OVERLOAD_MICROS || all.stream().anyMatch(LoadReport::limitsUpdates);
     boolean isLate = !isOverloaded && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
     // A node without readers has only its thread to be judged by.
-    boolean isQuick =
+    long excess =
         own.delayMicros() > 0
-            ? own.delayMicros() <= usual
-            : own.lagMicros() <= median(all.stream().mapToLong(LoadReport::lagMicros));
+            ? own.delayMicros() - usual
+            : own.lagMicros() - median(all.stream().mapToLong(LoadReport::lagMicros));
     Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
     boolean isSlow = verdict.lateReports >= EVIDENCE_REPORTS;
-    verdict.isClosed = isSlow || (verdict.isClosed && !isQuick);
+    verdict.isClosed = isSlow || (verdict.isClosed && excess > QUICK_MARGIN_MICROS);
     return isSlow;
   }
 
