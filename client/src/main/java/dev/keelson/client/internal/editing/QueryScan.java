@@ -5,6 +5,7 @@ import dev.keelson.client.internal.editing.log.QueryResult;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Lookahead;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
@@ -72,6 +73,11 @@ final class QueryScan implements Entries.Scan {
     Entry entry = union.next();
     covered = entry == null ? range : range.through(entry.key(), ascending);
     return entry;
+  }
+
+  @Override
+  public void share(Lookahead lookahead) {
+    ofTrees.forEach(scan -> scan.share(lookahead));
   }
 
   @Override

@@ -20,6 +20,12 @@ public interface Entries {
 
     /** Has it tell of each stored node before it reads that. Call it before {@link #next}. */
     default void tellOfNodes(LongConsumer listener) {}
+
+    /** Has it fetch together with other scans. Call it before {@link #next}. */
+    default void share(Lookahead lookahead) {}
+
+    /** Is told that all of its entries will be asked for, so that it may fetch them at once. */
+    default void expectAll() {}
   }
 
   /** The id under a key, or {@link Entry#NONE}. */

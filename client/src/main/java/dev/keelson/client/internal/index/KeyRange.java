@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The keys between two cuts. */
 public record KeyRange(Cut from, Cut to) {
   public static final KeyRange ALL = new KeyRange(Cut.FIRST, Cut.LAST);
+  static final KeyRange NONE = new KeyRange(Cut.LAST, Cut.FIRST);
 
   /** From one key up to, but not including, another. Null leaves an end open. */
   public static KeyRange halfOpen(@Nullable Object from, @Nullable Object to) {
@@ -27,6 +28,16 @@ public record KeyRange(Cut from, Cut to) {
 
   public boolean contains(Object key) {
     return from.isBelow(key) && !to.isBelow(key);
+  }
+
+  /** Whether an ascending scan of it is a search, which passes over keys. */
+  boolean skips() {
+    return from.key() instanceof SkippingStart start && start.skips();
+  }
+
+  /** The first key from this one on that an ascending scan may want. */
+  Object nextWanted(Object key) {
+    return from.key() instanceof SkippingStart start ? start.nextWanted(key) : key;
   }
 
   /** What a scan in this direction has still to cover once it has given this key. */

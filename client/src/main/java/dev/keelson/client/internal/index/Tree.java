@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tree implements Entries {
   private static final byte[] NO_BYTES = {};
-
-  /**
-   * About so many nodes of a level are fetched ahead of a scan that skips, since it may end early.
-   */
-  private static final int MOST_VISITS = 64;
 
   /** A node and its object. */
   public record Stored(long id, Node node) {}
@@ -112,37 +106,6 @@ public final class Tree implements Entries {
     }
   }
 
-  /**
-   * Brings the first leaves of a scan that skips into the cache, in a round trip for each level.
-   *
-   * @param nextWanted gives the key from which the scan goes on when it meets this one
-   */
-  public void prefetchLeaves(Object start, UnaryOperator<Object> nextWanted) {
-    List<Visit> level = List.of(new Visit(root(), start, null));
-    for (int height = load(root()).height(); height > 0; height--) {
-      List<Visit> below = new ArrayList<>();
-      for (int i = 0; i < level.size() && below.size() < MOST_VISITS; i++) {
-        addChildren(level.get(i), nextWanted, below);
-      }
-      view.prefetch(below.stream().mapToLong(Visit::node).toArray());
-      level = below;
-    }
-  }
-
-  /** A node that a scan enters at one key. All its keys are below the end, if it has one. */
-  private record Visit(long node, Object key, @Nullable Object end) {}
-
-  private void addChildren(Visit visit, UnaryOperator<Object> nextWanted, List<Visit> children) {
-    Node branch = load(visit.node);
-    Object key = visit.key;
-    while (key != null && (visit.end == null || Node.compare(key, visit.end) < 0)) {
-      int child = branch.childFor(key);
-      Object next = child + 1 < branch.size() ? branch.key(child + 1) : null;
-      children.add(new Visit(branch.id(child), key, next == null ? visit.end : next));
-      key = next == null ? null : nextWanted.apply(next);
-    }
-  }
-
   /** How far the search for a key has come. */
   private record Descent(Tree tree, Object key, long node) {}
 
@@ -210,11 +173,7 @@ public final class Tree implements Entries {
     view.read(root(), NO_BYTES);
   }
 
-  void prefetch(long[] ids) {
-    view.prefetch(ids);
-  }
-
-  boolean isOfTable() {
+  private boolean isOfTable() {
     return index.type().equals(IndexId.TABLE);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.index;
 
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ public final class TreeScan implements Entries.Scan {
 
   private @Nullable Object lastKey;
   private long changesSeen;
-  private long prefetchedBranch;
-  private int leavesRead;
+  private @Nullable Lookahead lookahead;
+  private boolean readsToTheEnd;
   private LongConsumer nodeListener = id -> {};
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
@@ -66,6 +67,16 @@ public final class TreeScan implements Entries.Scan {
     nodeListener = listener;
   }
 
+  @Override
+  public void share(Lookahead shared) {
+    lookahead = shared;
+  }
+
+  @Override
+  public void expectAll() {
+    readsToTheEnd = true;
+  }
+
   private Node load(long id) {
     nodeListener.accept(id);
     return tree.load(id);
@@ -82,25 +93,17 @@ public final class TreeScan implements Entries.Scan {
     return leafId;
   }
 
-  /**
-   * A scan that ends within its first leaf, as most short ones do, fetches nothing more. The search
-   * for a box makes many without an end, which only look into their second.
-   */
-  private boolean isLong() {
-    return leavesRead > (tree.isOfTable() && range.to().key() == null ? 1 : 0);
-  }
-
   private void nextLeaf() {
+    if (lookahead == null) {
+      lookahead = new Lookahead(List.of(tree), range, ascending, () -> readsToTheEnd);
+    }
+    lookahead.beforeLeaf(tree.root(), rest);
     Cut fence = ascending ? rest.to() : rest.from();
     long id = tree.root();
     Node node = load(id);
     while (!node.isLeaf()) {
       int first = node.childAbove(rest.from());
       int last = node.childBelow(rest.to());
-      if (node.height() == 1 && isLong() && id != prefetchedBranch) {
-        tree.prefetch(node.ids(first, last + 1));
-        prefetchedBranch = id;
-      }
       if (first < last) {
         fence = Cut.below(node.key(ascending ? first + 1 : last));
       }
@@ -109,15 +112,11 @@ public final class TreeScan implements Entries.Scan {
     }
     leaf = node;
     leafId = id;
-    leavesRead++;
     low = leaf.positionOf(rest.from());
     high = leaf.positionOf(rest.to());
     // So which leaves a search reads depends on their ranges alone, as the offline picture assumes.
-    if (ascending
-        && range.from().key() instanceof SkippingStart start
-        && fence.key() instanceof Object key
-        && !fence.equals(rest.to())) {
-      fence = Cut.below(start.nextWanted(key));
+    if (ascending && fence.key() instanceof Object key && !fence.equals(rest.to())) {
+      fence = Cut.below(range.nextWanted(key));
     }
     rest = ascending ? new KeyRange(fence, rest.to()) : new KeyRange(rest.from(), fence);
   }

@@ -212,7 +212,7 @@ public final class TreeWriter {
     Node node = nodes.load(id);
     if (!node.isLeaf()) {
       long[] children = node.ids(0, node.size());
-      nodes.prefetch(children);
+      nodes.view().prefetch(children);
       for (long child : children) {
         delete(child);
       }

@@ -61,6 +61,11 @@ public final class UnionScan implements Entries.Scan {
   }
 
   @Override
+  public void share(Lookahead lookahead) {
+    due.forEach(scan -> scan.share(lookahead));
+  }
+
+  @Override
   public void tellOfNodes(LongConsumer listener) {
     due.forEach(scan -> scan.tellOfNodes(listener));
   }

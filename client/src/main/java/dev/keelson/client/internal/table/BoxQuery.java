@@ -2,7 +2,7 @@ package dev.keelson.client.internal.table;
 
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
-import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.index.Lookahead;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ record BoxQuery(
   Entries.Scan scan() {
     double[] box = Grid.box(spec.cornersOf(numbers));
     double[] searched = Grid.box(cornersInIndex());
-    index.trees().forEach(tree -> Grid.prefetch(searched, new Tree(reader.internals(), tree)));
+    Lookahead lookahead = reader.lookahead(index.trees(), Grid.rangeOf(searched), true);
     boolean keysTell = !mayPartByRounding() && !mayMeetByDefault(index.spec(), spec);
     boolean mayLackEntries = mayMeetByDefault(spec, index.spec());
     TableReader entries =
@@ -35,7 +35,10 @@ record BoxQuery(
             : reader.ofCandidates();
     Entries.Scan found =
         TableReader.only(
-            Grid.search(searched, range -> entries.range(table, index, range, true), this::meets),
+            Grid.search(
+                searched,
+                range -> entries.scan(table, index, index.trees(), range, true, lookahead),
+                this::meets),
             entry -> (keysTell && Grid.meets((TableKey) entry.key(), box)) || meets(entry.id()));
     Queue<Entry> byDefault = new ArrayDeque<>();
     if (mayLackEntries) {

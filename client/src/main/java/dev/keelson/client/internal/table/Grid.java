@@ -3,7 +3,6 @@ package dev.keelson.client.internal.table;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
-import dev.keelson.client.internal.index.Tree;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -128,10 +127,9 @@ public final class Grid {
     };
   }
 
-  /** Fetches the leaves at which a {@link #search} will land, which it would miss one by one. */
-  static void prefetch(double[] box, Tree tree) {
-    TableKey start = key(firstPlace(), SEARCH, box);
-    tree.prefetchLeaves(start, start::nextWanted);
+  /** All that a {@link #search} goes through. */
+  static KeyRange rangeOf(double[] box) {
+    return KeyRange.halfOpen(key(firstPlace(), SEARCH, box), null);
   }
 
   /** Where a scan with this start goes on when it meets a key. Only a search skips. */
@@ -253,7 +251,7 @@ public final class Grid {
                 + TableKey.ID_BYTES;
   }
 
-  private static boolean isSearch(TableKey key) {
+  static boolean isSearch(TableKey key) {
     byte[] bytes = key.bytes();
     return bytes.length > PLACE_BYTES && bytes[0] == TableKey.CELL && bytes[PLACE_BYTES] == SEARCH;
   }

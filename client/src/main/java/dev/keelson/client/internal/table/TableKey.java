@@ -295,6 +295,11 @@ public final class TableKey implements Comparable<TableKey>, SkippingStart {
   }
 
   @Override
+  public boolean skips() {
+    return Grid.isSearch(this);
+  }
+
+  @Override
   public TableKey nextWanted(Object key) {
     return Grid.nextWanted(this, (TableKey) key);
   }

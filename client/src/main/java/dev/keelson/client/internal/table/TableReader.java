@@ -9,6 +9,7 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Lookahead;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
@@ -19,12 +20,13 @@ import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param trees gives the committed entries
  * @param isWritten whether an object may differ from what those say
  * @param knownKeys the keys of the written members that have been met
+ * @param readsToTheEnd whether all of the query's result will be asked for
  */
 public record TableReader(
     Values members,
@@ -49,7 +52,8 @@ public record TableReader(
     Scanner trees,
     LongPredicate isWritten,
     List<MemberWrites> writes,
-    Map<MemberIn, Set<TableKey>> knownKeys) {
+    Map<MemberIn, Set<TableKey>> knownKeys,
+    BooleanSupplier readsToTheEnd) {
   private static final int MEMBERS_A_FETCH = 1024;
 
   /** A member in one index. */
@@ -61,7 +65,7 @@ public record TableReader(
       Scanner trees,
       LongPredicate isWritten,
       List<MemberWrites> writes) {
-    this(members, internals, trees, isWritten, writes, new HashMap<>());
+    this(members, internals, trees, isWritten, writes, new HashMap<>(), () -> false);
   }
 
   /** Gives an object's value, or null if it does not exist. */
@@ -127,16 +131,32 @@ public record TableReader(
   }
 
   public TableReader with(Values values, Scanner scanner) {
-    return new TableReader(values, internals, scanner, isWritten, writes, knownKeys);
+    return new TableReader(values, internals, scanner, isWritten, writes, knownKeys, readsToTheEnd);
   }
 
   private Entries.Scan answer(long table, IndexSpec spec, TableQuery.Condition condition) {
-    return trees.answer(new TableQuery(table, spec, condition), this);
+    AtomicBoolean all = new AtomicBoolean();
+    Entries.Scan result =
+        trees.answer(
+            new TableQuery(table, spec, condition),
+            new TableReader(members, internals, trees, isWritten, writes, knownKeys, all::get));
+    return new Entries.Scan() {
+      @Override
+      public @Nullable Entry next() {
+        return result.next();
+      }
+
+      @Override
+      public void expectAll() {
+        all.set(true);
+      }
+    };
   }
 
   /** Tells of each member of a table. */
   public void forEachMember(long table, LongConsumer told) {
     Entries.Scan all = startingWith(table, IndexSpec.MEMBERS, List.of());
+    all.expectAll();
     for (Entry entry = all.next(); entry != null; entry = all.next()) {
       told.accept(entry.id());
     }
@@ -203,18 +223,7 @@ public record TableReader(
   }
 
   Entries.Scan range(long table, StoredIndex index, KeyRange range, boolean ascending) {
-    List<IndexId> stripes = index.trees();
-    if (stripes.size() > 1) {
-      KeyRange all = TableKey.EMPTY.extensions();
-      Object start =
-          Objects.requireNonNullElse(
-              (ascending ? range.from() : range.to()).key(),
-              Objects.requireNonNull((ascending ? all.from() : all.to()).key()));
-      Map<IndexId, List<Object>> starts = new LinkedHashMap<>();
-      stripes.forEach(tree -> starts.put(tree, List.of(start)));
-      Tree.prefetchLeaves(internals, starts);
-    }
-    return scan(table, index, stripes, range, ascending);
+    return scan(table, index, index.trees(), range, ascending);
   }
 
   /** The entries whose boxes meet the one with these {@linkplain Grid#box corners}. */
@@ -259,8 +268,23 @@ public record TableReader(
                 definition.ready()));
   }
 
+  Lookahead lookahead(List<IndexId> stripes, KeyRange range, boolean ascending) {
+    List<Tree> stored = stripes.stream().map(stripe -> new Tree(internals, stripe)).toList();
+    return new Lookahead(stored, range, ascending, readsToTheEnd);
+  }
+
   private Entries.Scan scan(
       long table, StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
+    return scan(table, index, stripes, range, ascending, lookahead(stripes, range, ascending));
+  }
+
+  Entries.Scan scan(
+      long table,
+      StoredIndex index,
+      List<IndexId> stripes,
+      KeyRange range,
+      boolean ascending,
+      Lookahead lookahead) {
     List<Entries.Scan> sources = new ArrayList<>();
 
     for (MemberWrites written : writes) {
@@ -270,6 +294,7 @@ public record TableReader(
       }
     }
     Entries.Scan all = trees.scan(stripes, sources, range, ascending);
+    all.share(lookahead);
     return () -> {
       Entry entry = all.next();
       while (entry != null
