@@ -15,6 +15,9 @@ public final class Cursor {
   /** The value's length, {@link #ABSENT} or {@link #WITHHELD}. */
   public int length;
 
+  /** Whether the object that is being located should draw no guesses if it is missed. */
+  public boolean isSparse;
+
   private boolean numbered;
   private long number;
 

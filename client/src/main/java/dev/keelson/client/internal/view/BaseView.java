@@ -129,7 +129,7 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     long outer = viewLock.acquire();
     try {
       T value = (T) readDecoded(id, decoder);
-      if (value == null && find(id)) {
+      if (value == null && (decoder instanceof SparseDecoder ? findSparse(id) : find(id))) {
         value = decode(id, decoder);
       }
       viewLock.release(outer);
@@ -289,6 +289,15 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     }
     locate(id, Need.VALUE);
     return at.exists();
+  }
+
+  private boolean findSparse(long id) {
+    at.isSparse = true;
+    try {
+      return find(id);
+    } finally {
+      at.isSparse = false;
+    }
   }
 
   @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.

@@ -197,7 +197,8 @@ public final class Fetcher {
   Found load(OnlineView view, long id, boolean withValue, Consumer<Page> onArrival) {
     Cache cache = view.cache;
     cache.unloaded.load(Ids.page(id));
-    boolean waited = readAhead.onMiss(cache, id, view.trail, view.readSet());
+    boolean mayGuess = view.guessesOnMiss();
+    boolean waited = mayGuess && readAhead.onMiss(cache, id, view.trail, view.readSet());
     if (waited) {
       session.counters.onFetchWaits(1);
       view.advanceIfReplaced(id);
@@ -251,7 +252,9 @@ public final class Fetcher {
           guesses.end();
         }
       }
-      readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
+      if (mayGuess) {
+        readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
+      }
       if (orLater && latest[0] == null) {
         view.advanceIfReplaced(id);
       }

@@ -34,6 +34,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** {@link #getMany} has memory work on this many objects at once. */
   private static final int OVERLAPPED_READS = Long.SIZE;
 
+  /** More misses of a {@link SparseDecoder}'s objects than a few queries have. */
+  private static final int MANY_SPARSE_MISSES = Integer.getInteger("sparse", 8);
+
   public final Fetcher fetcher;
   public final long beganNanos;
 
@@ -75,6 +78,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private long endedNanos;
   private long hits;
   private long misses;
+  private int sparseMisses;
 
   /**
    * Begins where the cache stands. Another thread may call {@link #needsPin} and {@link
@@ -308,6 +312,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     if ((holder.guessedSlots & Ids.bit(id)) != 0) {
       fetcher.readAhead.onRead(cache, holder, id);
     }
+  }
+
+  /** Counts a miss of the object that is being located, and tells whether to guess around it. */
+  final boolean guessesOnMiss() {
+    return !at.isSparse || ++sparseMisses > MANY_SPARSE_MISSES;
   }
 
   private void tryToLoad(long id, Need need) {

@@ -12,6 +12,7 @@ import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.client.internal.view.SparseDecoder;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -23,7 +24,7 @@ import java.util.stream.StreamSupport;
 
 /** Stores a table's definition and its list of users as {@link Document}s. */
 public final class TableCodec {
-  static final Decoder<TableDefinition> DEFINITIONS = TableCodec::decode;
+  static final SparseDecoder<TableDefinition> DEFINITIONS = TableCodec::decode;
   static final Decoder<List<Long>> USERS =
       bytes -> ids(fields(bytes, Membership.USERS).path("tables"));
 

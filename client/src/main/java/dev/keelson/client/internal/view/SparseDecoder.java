@@ -1,0 +1,9 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Decoder;
+
+/**
+ * Decodes objects, such as an index's nodes, of whose many references a reader follows few, and
+ * fetches those itself. So a miss of one draws no guesses, until a view has had many such misses.
+ */
+public interface SparseDecoder<T> extends Decoder<T> {}
