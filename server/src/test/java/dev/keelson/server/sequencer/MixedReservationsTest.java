@@ -92,6 +92,7 @@ class MixedReservationsTest {
           "ann",
           1,
           request,
+          0,
           granted -> {
             assertThat(granted).isTrue();
             commitMicros = host.now + millis * 1000;
