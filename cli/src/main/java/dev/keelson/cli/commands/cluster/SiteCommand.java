@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "site",
-    description = "Add and remove site nodes, which cache the database for distant offices.",
-    subcommands = {SiteCommand.Add.class, SiteCommand.Remove.class},
+    description = "Add, fill and remove site nodes, which cache the database for distant offices.",
+    subcommands = {SiteCommand.Add.class, SitePreloadCommand.class, SiteCommand.Remove.class},
     footer =
         """
 

@@ -77,7 +77,7 @@ public final class ReadAhead implements Session.Participant {
   /** Is told how long each of the client's own fetches and read indexes took. */
   public void onRoundTrip(long nanos) {
     boolean hasSite = session.hasSite();
-    distance.setHasSite(hasSite);
+    distance.setHasSite(hasSite && !session.roundTrips.isSiteCold());
     // Or else every call that a site node passes on would count as late.
     distance.onRoundTrip(hasSite ? Math.max(nanos, session.roundTrips.shortestNanos()) : nanos);
   }

@@ -15,7 +15,7 @@ public final class Cursor {
   /** The value's length, {@link #ABSENT} or {@link #WITHHELD}. */
   public int length;
 
-  /** Whether the object that is being located should draw no guesses if it is missed. */
+  /** Whether what is being located or prefetched should bring nothing else along. */
   public boolean isSparse;
 
   private boolean numbered;

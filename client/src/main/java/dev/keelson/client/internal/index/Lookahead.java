@@ -87,8 +87,8 @@ public final class Lookahead {
     int most = readsToTheEnd.getAsBoolean() ? share : Math.min(leaves, share);
     leaves = Math.min(leaves * GROWTH, MOST_LEAVES);
     while (!level.isEmpty()) {
-      if (level.size() > 1) {
-        view.prefetch(level.stream().mapToLong(Visit::node).toArray());
+      if (level.size() > 1 && view instanceof BaseView base) {
+        base.prefetchSparse(level.stream().mapToLong(Visit::node).toArray());
       }
       level = childrenOf(level, most);
     }

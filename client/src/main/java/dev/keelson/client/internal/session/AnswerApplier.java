@@ -97,6 +97,8 @@ final class AnswerApplier {
       roundTrips.onAnswer(exchange.sentNanos, now, exchange.request instanceof Request.Heartbeat);
       liveness.onRoundTrip(now - exchange.sentNanos);
       calls.onDistance(roundTrips.shortestNanos());
+    } else if (exchange != null && exchange.request instanceof Request.Fetch) {
+      roundTrips.onFetchAtSite(now - exchange.sentNanos);
     }
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, exchange == null ? now : exchange.sentNanos, now);

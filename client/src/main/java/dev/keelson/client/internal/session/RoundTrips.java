@@ -13,6 +13,12 @@ public final class RoundTrips {
   /** The first calls are slow anywhere, since they connect and load classes. */
   private static final int FIRST_SAMPLES = 4;
 
+  /** A site node counts as cold while it has to pass on this share of the client's fetches. */
+  private static final double COLD_SHARE = 0.75;
+
+  private static final double FETCH_WEIGHT = 1.0 / 8;
+
+  private volatile double passedOnShare = 1;
   private long samples;
   private long periodStartNanos;
   private long shortestOfPeriod = Long.MAX_VALUE;
@@ -30,6 +36,17 @@ public final class RoundTrips {
     pingedInPeriod |= isHeartbeat;
     shortestOfPeriod = Math.min(shortestOfPeriod, now - sentNanos);
     shortestNanos = samples < FIRST_SAMPLES ? 0 : Math.min(shortestOfPeriod, shortestBefore);
+  }
+
+  /** A site node has answered a fetch after this long. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the client's lock writes.
+  void onFetchAtSite(long nanos) {
+    passedOnShare += FETCH_WEIGHT * ((nanos >= shortestNanos / 2 ? 1 : 0) - passedOnShare);
+  }
+
+  /** Whether a miss at the site node will probably cost as much as one at the gateway. */
+  public boolean isSiteCold() {
+    return !Boolean.getBoolean("nocold") && passedOnShare >= COLD_SHARE;
   }
 
   /**

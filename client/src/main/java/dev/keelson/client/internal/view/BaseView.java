@@ -291,6 +291,18 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     return at.exists();
   }
 
+  /** Like {@link #prefetch}, and without the rest of their pages. */
+  public final void prefetchSparse(long... ids) {
+    long outer = viewLock.acquire();
+    try {
+      at.isSparse = true;
+      prefetch(ids);
+    } finally {
+      at.isSparse = false;
+      viewLock.holder = outer;
+    }
+  }
+
   private boolean findSparse(long id) {
     at.isSparse = true;
     try {

@@ -264,6 +264,7 @@ public final class Fetcher {
   /**
    * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
+   * @param isSparse whether the rest of their pages is known to be of no use
    * @param onArrival is given each page as it arrives, under the client's lock
    * @param largeValues tells how many of the large values that are left may come now. With 0 it
    *     ends
@@ -273,6 +274,7 @@ public final class Fetcher {
       Cache cache,
       long snapshot,
       PageMasks wanted,
+      boolean isSparse,
       Consumer<Page> onArrival,
       IntUnaryOperator largeValues,
       Supplier<Deadline> deadlines) {
@@ -295,7 +297,7 @@ public final class Fetcher {
               readAhead.onPrefetch(wanted.page(i));
             }
           }
-          missQueries.addAll(MissQueries.forObjects(cache, snapshot, missed));
+          missQueries.addAll(MissQueries.forObjects(cache, snapshot, missed, isSparse));
         });
     if (missed.pageCount() == 0) {
       return missed;

@@ -19,7 +19,7 @@ final class MissQueries {
    * The queries that make these objects' versions known at a snapshot. Values that are large, or
    * were withheld from a change, may still be missing afterwards.
    */
-  static List<Ask> forObjects(Cache cache, long snapshot, PageMasks wanted) {
+  static List<Ask> forObjects(Cache cache, long snapshot, PageMasks wanted, boolean isSparse) {
     int batchPages = 0;
     for (int i = 0; i < wanted.pageCount(); i++) {
       batchPages += unknown(cache.page(wanted.page(i)), wanted.mask(i)) == 0 ? 0 : 1;
@@ -29,7 +29,7 @@ final class MissQueries {
       long id = wanted.page(i);
       Page page = cache.page(id);
       long slots = unknown(page, wanted.mask(i));
-      if (slots != 0) {
+      if (slots != 0 && !isSparse) {
         slots = cache.granularity.onMiss(id, known(page), slots, batchPages);
       }
       if (slots != 0 || (page != null && page.verified() < snapshot)) {
