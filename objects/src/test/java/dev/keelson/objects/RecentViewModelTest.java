@@ -7,6 +7,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ConflictException;
 import dev.keelson.objects.SessionYard.Item;
 import dev.keelson.objects.SessionYard.Kind;
+import dev.keelson.objects.SessionYard.Span;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -112,6 +114,47 @@ class RecentViewModelTest {
       } while (!editing.isDone());
       editing.join();
       assertThat(session.readRecent(LONG, sum::get)).isEqualTo(start + additions);
+    }
+  }
+
+  /** Each is a way for a client to have seen a commit, which no recent view may then lack. */
+  enum Sight {
+    OFFLINE,
+    THROWING_READ,
+    FOLLOWED_QUERY,
+    LOCK,
+    CLAIM,
+    ALTERNATIVE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRecentViewDoesNotGoBehindWhatTheUserHasSeen(Sight sight) {
+    Ref<Span> span = BOB.update(tx -> tx.create(new Span(0, 1)));
+    try (Keelson ann = Keelson.of(DATABASE.connect())) {
+      ObjectEditingSession session = ann.edit();
+      session.readRecent(LONG, view -> view.get(span));
+      BOB.write(tx -> tx.put(span, new Span(0, 2)));
+      switch (sight) {
+        case OFFLINE -> {
+          ann.read(view -> view.get(span));
+          session.offline().get(span);
+        }
+        case THROWING_READ ->
+            assertThatThrownBy(() -> session.read(view -> List.of().get((int) view.get(span).to())))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        case FOLLOWED_QUERY -> ann.follow(_ -> Stream.of(span), _ -> {}).close();
+        case LOCK -> ann.lock(span).close();
+        case CLAIM -> ann.claim("span", span);
+        case ALTERNATIVE -> {
+          try (ObjectEditingSession trial = BOB.alternative("trial")) {
+            trial.write("widen", tx -> tx.put(span, new Span(0, 3)));
+          }
+          Span shown = ann.viewAlternative("trial").readRecent(LONG, view -> view.get(span));
+          assertThat(shown.to()).isEqualTo(3);
+        }
+      }
+      assertThat(session.readRecent(LONG, view -> view.get(span)).to()).isEqualTo(2);
     }
   }
 

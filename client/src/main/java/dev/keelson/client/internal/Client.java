@@ -305,7 +305,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   public Checkout lock(long... ids) {
     bodies.checkOutside("lock");
     ObjectSet objects = objects(ids, Limits.LOCKED_OBJECTS, "lock");
-    return inOneHistory(cache -> locks.lock(cache, objects));
+    return inOneHistory(cache -> afterCheckout(cache, locks.lock(cache, objects)));
+  }
+
+  /** Whoever has checked objects out expects no clash with an earlier change. */
+  private <T> T afterCheckout(Cache cache, T result) {
+    transactions.recent.stayFromNow(cache);
+    return result;
   }
 
   @Override
@@ -318,7 +324,8 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   public Claim claim(String name, Duration life, long... ids) {
     bodies.checkOutside("claim");
     ObjectSet objects = objects(ids, Limits.CLAIMED_OBJECTS, "claim");
-    return inOneHistory(cache -> transactions.claims.take(cache, name, life, objects));
+    return inOneHistory(
+        cache -> afterCheckout(cache, transactions.claims.take(cache, name, life, objects)));
   }
 
   @Override
@@ -476,6 +483,11 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   /** The cache of the history in which work starts. */
   Cache cache() {
     return only instanceof Cache kept ? kept : session.cache();
+  }
+
+  @Override
+  public void onReporting(Attempt ended) {
+    transactions.recent.stayFrom(ended.cache, ended.snapshot());
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.MirrorLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
@@ -59,6 +60,9 @@ public final class Mirroring {
     sources = new Sources(context, feed, site);
     cut = new CutWatch(context, raft, feed, site);
     takeOver = new TakeOverSteps(parts, this::held);
+    CopyOrder order = new CopyOrder(context.node(), site);
+    raft.takeSnapshotsIf(
+        index -> mirror == null || order.mayJumpTo(index, feed.ledger().topology().mirrors()));
     followRole();
   }
 
@@ -134,17 +138,21 @@ public final class Mirroring {
 
   /** In words that follow the node's name. */
   public List<String> waiting() {
-    if (raft.leader() != 0) {
+    if (raft.defersSnapshot()) {
+      return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
+    } else if (raft.leader() != 0) {
       return List.of();
     } else if (takeOver.hasLeftMainSite()) {
       return List.of(
           "has left the main site for a take-over that is unfinished. Run `keelson take-over`"
               + " again. To give it up instead, start the node with an empty data folder");
+    } else if (mirror == null) {
+      return List.of();
     }
-    return mirror == null
-        ? List.of()
-        : List.of(
-            "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
+    return List.of(
+        takeOver.quietMicros() < MirrorLimits.SLOW_LINK_MICROS
+            ? "is a mirror, and its link to the main site is full or has only just failed"
+            : "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
   }
 
   /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */

@@ -1,6 +1,7 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistorySources;
 import dev.keelson.server.ledger.Ledger;
@@ -61,6 +62,9 @@ public final class ShardReader implements HistorySources {
 
     /** Whether it is this node's turn to get the shard from the main site. */
     boolean feeds(int shard);
+
+    /** Whether a node of this site has nothing as late as what this one has applied. */
+    boolean isLeftBehind(int node);
   }
 
   private final AgentContext context;
@@ -193,11 +197,26 @@ public final class ShardReader implements HistorySources {
         nodes.clear();
       }
       nodes.addAll(0, holders(topology.mirrors(), shard, query));
+      nodes.removeIf(mirror::isLeftBehind);
+    } else if (shard == CommitLog.SHARD && topology.hasMirrors() && isOfThisEra(query)) {
+      // While a switch-over moves the votes, a commit's record may reach only the old site.
+      nodes.addAll(holders(topology.mirrors(), shard, query));
     }
     nodes.removeAll(unasked);
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
     operations.add(operation);
     operation.askNext();
+  }
+
+  /** Whether it asks for history that no node can have which a take-over left behind. */
+  private boolean isOfThisEra(Query query) {
+    List<TakeOver> takeOvers = feed.ledger().takeOvers();
+    long start = takeOvers.isEmpty() ? 0 : takeOvers.getLast().resumedAt();
+    return switch (query) {
+      case PeerMessage.StretchTo stretch -> stretch.needed() > start;
+      case PeerMessage.VersionsIn versions -> versions.through() > start;
+      default -> false;
+    };
   }
 
   private int rank(int node, long now) {

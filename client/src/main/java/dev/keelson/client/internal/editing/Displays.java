@@ -125,9 +125,6 @@ final class Displays {
             maxAgeNanos == Editor.PRESENT
                 ? shared.runner.read(cache, display)
                 : shared.runner.readRecent(cache, maxAgeNanos, display);
-        if (maxAgeNanos == Editor.PRESENT) {
-          shared.recent.stayFrom(cache, cache.through());
-        }
         // A rebase begins under this monitor, so no number of the old history is noted after it.
         synchronized (state.shownVersions) {
           if (cache.isVoid()) {
@@ -143,6 +140,9 @@ final class Displays {
           throw e;
         }
       } finally {
+        if (maxAgeNanos == Editor.PRESENT) {
+          shared.recent.stayFromNow(cache);
+        }
         // A body that throws may have drawn what it read until then.
         synchronized (state.shownVersions) {
           if (failed.get() instanceof Run<Boolean> run && !cache.isVoid()) {
@@ -282,6 +282,7 @@ final class Displays {
         if (savedElsewhere != null) {
           throw savedElsewhere;
         }
+        shared.recent.stayFrom(cached.cache, cached.latest());
         return new Display(cached, edits, state, new DirectNotes(state, save));
       }
     }

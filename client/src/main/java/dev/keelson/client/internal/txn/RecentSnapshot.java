@@ -149,6 +149,11 @@ public final class RecentSnapshot {
         });
   }
 
+  /** The same for where the cache stands. */
+  public void stayFromNow(Cache history) {
+    stayFrom(history, history.through());
+  }
+
   /** Gives its snapshot to an attempt that has read nothing. */
   void place(Attempt attempt) {
     session.runInOrder(
