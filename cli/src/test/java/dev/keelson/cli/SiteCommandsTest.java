@@ -11,7 +11,13 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.objects.Table;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
@@ -28,11 +34,17 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A site node's life, with real processes and TLS. */
 class SiteCommandsTest {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Mesh(byte[] data) {}
+
+  record Part(int number, Ref<Mesh> mesh) {}
+
   private static final byte[] VALUE = {4, 2};
 
   @TempDir Path folder;
@@ -78,6 +90,7 @@ class SiteCommandsTest {
         site.awaitReady(1, Clusters.PATIENCE);
         assertThat(engineer.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
         awaitStatus(at, "site-busan .* \\d+ ms +1 .*% +up");
+        assertPreloadSparesTheLink(admin, busan, at, Keelson.of(engineer));
         admin.addSite(new SiteAddress("site-other", busan.address()));
         awaitMatch(
             () -> sitesOnThePage(cluster), "site-busan[^}]*\"up\"[^}]*\"workstations\":[1-9]");
@@ -93,6 +106,30 @@ class SiteCommandsTest {
       }
       Run.keelson("site", "add", "busan", busan.address(), at, home).failsWith("another name");
     }
+  }
+
+  private static void assertPreloadSparesTheLink(
+      AdminClient admin, SiteAddress site, List<String> at, Keelson engineer) {
+    KeyIndex<Part, Integer> byNumber = KeyIndex.of(Part.class, "number", Integer.class);
+    Root<Table<Part>> ship = Root.ofTable("ship", Part.class);
+    Keelson.of(admin.database())
+        .write(
+            tx -> {
+              Table<Part> parts = tx.root(ship, () -> tx.createTable(Part.class, byNumber));
+              Ref<Mesh> mesh = tx.createApart(new Mesh(new byte[100_000]));
+              IntStream.range(0, 3000).forEach(number -> parts.create(tx, new Part(number, mesh)));
+            });
+    Run.keelson("site", "preload", "boat", at).failsWith("neither a root");
+
+    assertThat(Run.keelson("site", "preload", "ship", at).succeeds()).contains("Loaded 3,");
+
+    Reply.SiteReport before = admin.reportOf(site);
+    List<Part> found =
+        engineer.read(view -> view.getAll(view.root(ship).range(view, byNumber, 5, 2500).toList()));
+    assertThat(engineer.read(view -> view.get(found.getLast().mesh)).data).hasSize(100_000);
+    Reply.SiteReport after = admin.reportOf(site);
+    assertThat(after.localFetches()).isGreaterThan(before.localFetches());
+    assertThat(after.linkBytes() - before.linkBytes()).isLessThan(10_000);
   }
 
   private void assertNoWorkstationSharesAName(SiteAddress site, List<String> at, String home) {

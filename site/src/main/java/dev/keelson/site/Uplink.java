@@ -33,7 +33,10 @@ final class Uplink {
   static final int CALL_OBJECTS = 512;
 
   private static final int MISS_OBJECTS = 2 * Ids.SLOTS;
-  private static final int FIRST_WINDOW_OBJECTS = Integer.getInteger("win", 8) * CALL_OBJECTS;
+
+  /** What one workstation without a site node would put on the link. */
+  private static final int FIRST_WINDOW_OBJECTS = 32 * CALL_OBJECTS;
+
   private static final int MAX_CALLS = Limits.CALLS_IN_FLIGHT / 2;
 
   /** An answer that takes this much longer than a round trip has queued. */

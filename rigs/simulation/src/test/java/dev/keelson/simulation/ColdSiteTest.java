@@ -1,7 +1,6 @@
 package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.MILLIS;
-import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.View;
@@ -34,11 +33,10 @@ final class ColdSiteTest {
 
   @ParameterizedTest
   @EnumSource
-  void aColdSiteNodeCostsAtMostOneMoreRoundTripInTen(Visit visit) {
+  void aColdSiteNodeCostsNoFurtherRoundTrip(Visit visit) {
     long without = microsOf(visit, false);
     long with = microsOf(visit, true);
-    System.out.println("COLD " + visit + " none " + without / 1000 + " site " + with / 1000);
-    assertThat(with).isLessThan(without + Math.max(without / 10, ROUND_TRIP / 2));
+    assertThat(with).isLessThan(without + ROUND_TRIP / 2);
   }
 
   private static long microsOf(Visit visit, boolean hasSite) {
@@ -50,13 +48,11 @@ final class ColdSiteTest {
       scene.cluster.moveAway(site.host(), ROUND_TRIP);
       site.start();
     }
-    User engineer = scene.connect(scene.leader(), options -> options.withCacheBytes(256 << 20));
-    scene.cluster.moveAway(engineer.workstation, ROUND_TRIP);
-    for (int i = 0; i < 300; i++) {
+    User engineer = scene.connectFrom(ROUND_TRIP, options -> options.withCacheBytes(256 << 20));
+    scene.await("use of the site node", () -> !hasSite || site.report().workstations() > 0);
+    for (int i = 0; i < 8; i++) {
       engineer.call(db -> db.read(View::commitNumber)); // It learns how far away it is.
     }
-    scene.world.run(SECONDS);
-    scene.await("use of the site node", () -> !hasSite || site.report().workstations() > 0);
     long start = scene.world.nowMicros();
     engineer.call(db -> db.read(view -> make(visit, view, parts)));
     return scene.world.nowMicros() - start;

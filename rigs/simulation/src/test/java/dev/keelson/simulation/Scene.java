@@ -41,7 +41,10 @@ final class Scene {
     final Workstation workstation = cluster.addWorkstation();
     private final Database database;
 
-    private User(Machine gateway, UnaryOperator<ClientOptions> settings) {
+    private User(Machine gateway, UnaryOperator<ClientOptions> settings, long roundTripMicros) {
+      if (roundTripMicros > 0) {
+        cluster.moveAway(workstation, roundTripMicros);
+      }
       ClientOptions options =
           settings.apply(ClientOptions.of(gateway.address()).withCacheBytes(1 << 22));
       database = workstation.call(() -> Client.connect(options, workstation));
@@ -151,7 +154,12 @@ final class Scene {
   }
 
   User connect(Machine gateway, UnaryOperator<ClientOptions> settings) {
-    return new User(gateway, settings);
+    return new User(gateway, settings, 0);
+  }
+
+  /** Connects a client that has never been any nearer to the cluster. */
+  User connectFrom(long roundTripMicros, UnaryOperator<ClientOptions> settings) {
+    return new User(leader(), settings, roundTripMicros);
   }
 
   /** Connects with every node's address, so that the client follows referrals. */

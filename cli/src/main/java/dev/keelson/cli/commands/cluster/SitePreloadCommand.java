@@ -63,7 +63,8 @@ final class SitePreloadCommand extends Subcommand {
       for (level = unseen(LongStream.of(level)); level.length > 0; ) {
         LongStream.Builder next = LongStream.builder();
         for (int from = 0; from < level.length; from += OBJECTS_A_STEP) {
-          long[] ids = Arrays.copyOfRange(level, from, Math.min(level.length, from + OBJECTS_A_STEP));
+          long[] ids =
+              Arrays.copyOfRange(level, from, Math.min(level.length, from + OBJECTS_A_STEP));
           Step step = loadThroughSite(database, ids);
           LongStream.of(unseen(LongStream.of(step.references))).forEach(next);
           objects += step.objects;

@@ -407,7 +407,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {
     PageMasks lacking =
-        fetcher.prefetch(cache, snapshot, wanted, at.isSparse, held()::claim, largeValues, this::deadline);
+        fetcher.prefetch(
+            cache, snapshot, wanted, at.isSparse, held()::claim, largeValues, this::deadline);
     if (cache.picture.isKept()) {
       session.runInOrder(() -> notePrefetched(wanted));
     }
