@@ -46,7 +46,7 @@ public final class RoundTrips {
 
   /** Whether a miss at the site node will probably cost as much as one at the gateway. */
   public boolean isSiteCold() {
-    return !Boolean.getBoolean("nocold") && passedOnShare >= COLD_SHARE;
+    return passedOnShare >= COLD_SHARE;
   }
 
   /**

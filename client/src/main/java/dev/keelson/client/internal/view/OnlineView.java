@@ -35,7 +35,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private static final int OVERLAPPED_READS = Long.SIZE;
 
   /** More misses of a {@link SparseDecoder}'s objects than a few queries have. */
-  private static final int MANY_SPARSE_MISSES = Integer.getInteger("sparse", 8);
+  private static final int MANY_SPARSE_MISSES = 8;
 
   public final Fetcher fetcher;
   public final long beganNanos;
