@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -8,19 +9,24 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.Table;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +35,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +55,11 @@ class ObjectPagesTest {
       Map<String, Double> limits,
       Set<Ref<Tank>> tanks,
       Blob mesh) {}
+
+  record Valve(String tag, long bore, double kg, float gap, boolean open, Ref<Tank> tank) {}
+
+  /** What is typed for a field, and which valves have that. */
+  private record Search(String field, String text, Predicate<Valve> finds) {}
 
   @TempDir Path scratch;
 
@@ -122,6 +135,82 @@ class ObjectPagesTest {
       assertThat(browse(page + tank.id() + "&at=today")).contains("Give a commit's number");
       assertThat(browse(page + 64)).contains("holds part of the list of roots");
     }
+  }
+
+  @Test
+  void aTablesPageFindsItsMembersByKey() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start();
+        var browsers = Executors.newFixedThreadPool(3)) {
+      Keelson db = Keelson.of(cluster.connect());
+      Ref<Tank> fore = db.update(tx -> tx.create(new Tank("fore")));
+      Ref<Tank> aft = db.update(tx -> tx.create(new Tank("aft")));
+      Table<Valve> table =
+          db.update(
+              tx ->
+                  tx.createTable(
+                      Valve.class,
+                      KeyIndex.of(Valve.class, "tag", String.class).unique(),
+                      KeyIndex.of(Valve.class, "bore", Long.class),
+                      KeyIndex.of(Valve.class, "kg", Double.class),
+                      KeyIndex.of(Valve.class, "gap", Float.class),
+                      KeyIndex.of(Valve.class, "open", Boolean.class),
+                      KeyIndex.ofRef(Valve.class, "tank", Tank.class)));
+      Map<Long, Valve> valves = new HashMap<>();
+      db.write(
+          tx -> {
+            valves.clear();
+            for (int i = 0; i < 12_000; i++) {
+              var valve =
+                  new Valve(
+                      "Å管-" + i,
+                      100L * (i % 150 - 50),
+                      i == 7 ? 1e23 : i / 10.0,
+                      i / 1000f,
+                      i % 150 == 0,
+                      i % 130 == 0 ? fore : aft);
+              valves.put(table.create(tx, valve).id(), valve);
+            }
+          });
+      String page = "http://" + cluster.addresses().getFirst() + "/objects?id=" + table.id();
+      List<Search> searches =
+          List.of(
+              new Search("tag", "Å管-117", valve -> valve.tag.equals("Å管-117")),
+              new Search("tag", "Å管-", _ -> false),
+              new Search("bore", "-1.2e3", valve -> valve.bore == -1200),
+              new Search("bore", "0", valve -> valve.bore == 0),
+              new Search("kg", " 0.30", valve -> valve.kg == 0.3),
+              new Search("kg", "1e23", valve -> valve.kg == 1e23),
+              new Search("gap", "0.001", valve -> valve.gap == 0.001f),
+              new Search("open", "true", Valve::open),
+              new Search("tank", "#" + fore.id(), valve -> valve.tank.equals(fore)));
+      Map<Search, Future<String>> pages = new LinkedHashMap<>();
+      for (Search search : searches) {
+        String query = "&by=" + search.field + "&key=" + URLEncoder.encode(search.text, UTF_8);
+        pages.put(search, browsers.submit(() -> browse(page + query)));
+      }
+
+      for (Search search : searches) {
+        assertThat(membersOn(pages.get(search).get()))
+            .as("%s", search.text)
+            .containsExactlyInAnyOrderElementsOf(
+                valves.keySet().stream().filter(id -> search.finds.test(valves.get(id))).toList());
+      }
+      String many = browse(page + "&by=open&key=false");
+      assertThat(many).contains("The first 100");
+      assertThat(membersOn(many)).hasSize(100);
+      assertThat(browse(page + "&by=kg&key=heavy")).contains("Give a number");
+    }
+  }
+
+  private static List<Long> membersOn(String page) {
+    assertThat(page).contains("<div id=\"members-section\">");
+    String rows =
+        page.substring(page.indexOf("<tbody id=\"members\">"), page.indexOf("id=\"value\""));
+    return Pattern.compile("objects\\?id=(\\d+)")
+        .matcher(rows)
+        .results()
+        .map(link -> Long.valueOf(link.group(1)))
+        .toList();
   }
 
   @Test

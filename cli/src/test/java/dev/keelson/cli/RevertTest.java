@@ -127,6 +127,34 @@ class RevertTest {
     assertThat(keelson("backup", "verify", file).succeeds()).contains("at commit " + first + ",");
   }
 
+  @Test
+  void theLogShowsTheNamesOfASavesEdits() {
+    var session = ann.edit();
+    for (String status : List.of("check", "approve", "check")) {
+      session.write(status, tx -> tx.modify(parts.get(0), part -> new Part(part.kg + 1, status)));
+    }
+    session.save(tx -> tx.setMessage("Review"));
+
+    assertThat(keelson("log", "-n1", cluster).succeeds())
+        .contains("\"Review\"  edits: check, approve");
+    assertThat(keelson("log", "-n1", "--json", cluster).succeeds())
+        .contains("\"message\":\"Review\",\"edits\":[\"check\",\"approve\"]");
+  }
+
+  @Test
+  void noLabelKeepsASaveFromCommitting() {
+    var session = ann.edit();
+    for (int i = 0; i < 30; i++) {
+      String label = i == 0 ? (char) 0xD800 + "x".repeat(5000) : i == 1 ? "" : "step " + i;
+      session.write(label, tx -> tx.modify(parts.get(0), part -> new Part(part.kg + 1, "new")));
+    }
+
+    assertThat(ann.raw().history().commit(session.save()).edits())
+        .hasSize(20)
+        .startsWith("?" + "x".repeat(98) + "…", "step 2")
+        .endsWith("step 19", "… 10 more");
+  }
+
   private long setKg(Keelson db, Ref<Part> ref, int kg) {
     return db.write(
         tx -> {

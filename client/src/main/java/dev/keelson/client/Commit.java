@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param message from {@link Transaction#setMessage}, or empty
  * @param written the objects that it created or changed, in order of id
  * @param changesRoots whether it set or removed a root
+ * @param edits for an editing session's save, the distinct labels of its edits, oldest first. Each
+ *     is cut to 100 characters. Of more than 20, it has 19 and then a count, such as "… 5 more"
  */
 public record Commit(
     long number,
@@ -20,7 +22,8 @@ public record Commit(
     String message,
     List<Long> written,
     List<Long> deleted,
-    boolean changesRoots) {
+    boolean changesRoots,
+    List<String> edits) {
   /**
    * What a transaction that wrote nothing returns, since it made no commit. Commits are numbered
    * from 1. {@linkplain History#undo Undoing} this is refused.

@@ -314,7 +314,8 @@ public interface EditingSession extends AutoCloseable {
   /**
    * Commits all the edits in one transaction, and returns its number, or {@link Commit#NONE} if
    * they write nothing. The session is then empty, and can be used again. After any exception it
-   * keeps its edits. The commit's message has each distinct message of the edits, one a line.
+   * keeps its edits. The commit's message has each distinct message of the edits, one a line, and
+   * {@link Commit#edits} has their labels.
    *
    * <p>If the last save was made by this method and was in doubt, this call resolves it. It returns
    * that commit's number if there is one, and otherwise saves.

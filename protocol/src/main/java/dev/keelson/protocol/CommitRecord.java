@@ -1,14 +1,22 @@
 package dev.keelson.protocol;
 
+import java.util.List;
+
 /**
  * What the history keeps of a commit, beside its number. It is stored, and sent as it is stored.
  *
  * @param millis when it was made, since 1970, or {@link #UNDATED}
  * @param message empty if it had none
+ * @param edits the names of the edits that it saved
  */
 @OpenEnded
 public record CommitRecord(
-    long millis, String author, String message, long[] written, long[] deleted) {
+    long millis,
+    String author,
+    String message,
+    long[] written,
+    long[] deleted,
+    @Since(FormatVersion.V0_7) List<String> edits) {
   /** In place of a time, when too few of the nodes' clocks agreed on one. */
   public static final long UNDATED = 0;
 

@@ -39,6 +39,11 @@ public final class Limits {
   /** A commit's message is longest for a save, which has its edits' messages and its own. */
   public static final int COMMIT_MESSAGE_CHARS = SESSION_MESSAGE_CHARS + MESSAGE_CHARS;
 
+  /** A save names at most this many of its edits in the log, each in so many characters. */
+  public static final int EDIT_NAMES = 20;
+
+  public static final int EDIT_NAME_CHARS = 100;
+
   /** How far a restore may move the commit numbers on. */
   public static final long HIGHEST_SKIPPED_COMMIT = 1L << 52;
 

@@ -245,7 +245,8 @@ public sealed interface Request {
       String message,
       boolean defers,
       List<DeferredRead> deferredReads,
-      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes)
+      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes,
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> edits)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -270,7 +271,8 @@ public sealed interface Request {
           "",
           false,
           List.of(),
-          new long[0]);
+          new long[0],
+          List.of());
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -286,7 +288,8 @@ public sealed interface Request {
           message,
           defers,
           deferredReads,
-          wholes);
+          wholes,
+          edits);
     }
   }
 

@@ -160,6 +160,7 @@ public class Sequencing {
         new long[0],
         "",
         List.of(),
-        null);
+        null,
+        List.of());
   }
 }

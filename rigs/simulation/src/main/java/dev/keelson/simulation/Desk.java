@@ -161,7 +161,9 @@ final class Desk {
 
   private Run gather(Operation operation) {
     Run run = operation.newRun();
-    held().forEach(run::repeat);
+    session.raw().edits().stream()
+        .map(Edit::label)
+        .forEach(label -> run.repeat(Objects.requireNonNull(heldRuns.get(label)), label));
     return run;
   }
 

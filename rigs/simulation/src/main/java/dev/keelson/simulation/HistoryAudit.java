@@ -175,6 +175,7 @@ final class HistoryAudit {
     listed.addAll(commit.deleted());
     if (commit.number() != number
         || !listed.equals(oracle.objectsOf(number))
+        || !commit.edits().equals(oracle.editsOf(number))
         || !commit.message().equals(oracle.messageOf(number))) {
       throw new Violation(
           "history", commit + " is given for " + number + ", of " + oracle.objectsOf(number));

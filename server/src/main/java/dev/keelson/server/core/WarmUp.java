@@ -144,7 +144,8 @@ public final class WarmUp {
               new long[0],
               "",
               List.of(),
-              null);
+              null,
+              List.of());
       context.send(raft.leader(), new PeerMessage.DecideRound(call, List.of(request), 1));
       members.forEach(
           replica -> replica.context.send(raft.leader(), new PeerMessage.RoundDurable(call, 1)));

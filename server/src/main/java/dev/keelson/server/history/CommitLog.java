@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  * year.
  */
 public final class CommitLog {
+  private static final Command.Message NO_MESSAGE = new Command.Message(0, "", List.of());
+
   public static final int SHARD = Ids.MAX_SHARDS;
 
   /** A commit's record, with its number. */
@@ -140,7 +142,7 @@ public final class CommitLog {
   private static void describe(List<Noted> commits, Batch batch, Consumer<Entry> visitor) {
     long millis = CommitRecord.UNDATED;
     boolean isRecorded = false;
-    Long2ObjectOpenHashMap<String> messages = new Long2ObjectOpenHashMap<>(0);
+    Long2ObjectOpenHashMap<Command.Message> messages = new Long2ObjectOpenHashMap<>(0);
     for (Command command : batch.commands()) {
       if (command instanceof Command.Timestamp stamp) {
         millis = stamp.millis();
@@ -148,19 +150,24 @@ public final class CommitLog {
       } else if (command instanceof Command.Undated) {
         isRecorded = true;
       } else if (command instanceof Command.Message message) {
-        messages.put(message.stageKey(), message.text());
+        messages.put(message.stageKey(), message);
       }
     }
     // The first release's entries have neither command. Its commits are left out.
     if (isRecorded) {
       for (Noted noted : commits) {
         Command.Commit commit = noted.commit;
-        String message = messages.getOrDefault(commit.stageKey(), "");
+        Command.Message message = messages.getOrDefault(commit.stageKey(), NO_MESSAGE);
         visitor.accept(
             new Entry(
                 noted.number,
                 new CommitRecord(
-                    millis, noted.author, message, commit.written(), commit.deleted())));
+                    millis,
+                    noted.author,
+                    message.text(),
+                    commit.written(),
+                    commit.deleted(),
+                    message.edits())));
       }
     }
   }

@@ -123,7 +123,7 @@ final class DeferredCommits {
     this.loggedWrites = loggedWrites;
     this.onNumbered = onNumbered;
     for (Command.Defer left : speculative.ledger().deferred()) {
-      loggedWrites.log(left.commit(), left.writes(), left.message());
+      loggedWrites.log(left.commit(), left.writes(), left.message(), left.edits());
     }
   }
 
@@ -154,7 +154,9 @@ final class DeferredCommits {
         || !hasReadNewest(request)) {
       return false;
     }
-    speculative.log(new Command.Defer(request.commit(), request.unstaged(), request.message()));
+    speculative.log(
+        new Command.Defer(
+            request.commit(), request.unstaged(), request.message(), request.edits()));
     ObjectSet writes = writesOf(request.commit());
     long[] predecessors =
         deferred.values().stream()

@@ -84,7 +84,7 @@ final class LoggedWrites {
 
   /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */
   void commit(int from, Decide request) {
-    boolean kept = log(request.commit(), request.unstaged(), request.message());
+    boolean kept = log(request.commit(), request.unstaged(), request.message(), request.edits());
     Reply.Committed committed = new Reply.Committed(speculative.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
@@ -105,15 +105,15 @@ final class LoggedWrites {
   }
 
   /** Gives a commit its number, and tells whether the log keeps its writes. */
-  boolean log(Command.Commit commit, List<Write> unstaged, String message) {
+  boolean log(Command.Commit commit, List<Write> unstaged, String message, List<String> edits) {
     boolean kept = false;
     if (!unstaged.isEmpty()) {
       kept = !areOnVoters(Decision.shardsOf(commit));
       speculative.log(new Command.Writes(unstaged, kept));
     }
     speculative.log(commit);
-    if (!message.isEmpty()) {
-      speculative.log(new Command.Message(commit.stageKey(), message));
+    if (!message.isEmpty() || !edits.isEmpty()) {
+      speculative.log(new Command.Message(commit.stageKey(), message, edits));
     }
     return kept;
   }

@@ -236,7 +236,8 @@ final class SpeculativeState {
     } else if (command instanceof Command.Defer defer) {
       batchBytes += Staged.weightOf(defer.writes());
     } else if (command instanceof Command.Message message) {
-      batchBytes += message.text().length();
+      batchBytes +=
+          message.text().length() + message.edits().stream().mapToInt(String::length).sum();
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
     } else if (command instanceof Command.TakeClaim take) {

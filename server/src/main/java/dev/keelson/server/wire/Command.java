@@ -59,7 +59,8 @@ public sealed interface Command {
    * @param writes empty if they are staged
    */
   @Tag(21)
-  record Defer(Commit commit, List<Write> writes, String message) implements Command {}
+  record Defer(Commit commit, List<Write> writes, String message, @Since(V0_7) List<String> edits)
+      implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)
@@ -211,7 +212,7 @@ public sealed interface Command {
 
   /** What its author said of the commit in this batch that has this stage key. */
   @Tag(41)
-  record Message(long stageKey, String text) implements Command {}
+  record Message(long stageKey, String text, @Since(V0_7) List<String> edits) implements Command {}
 
   /** A change to what is kept of the past. */
   sealed interface OfHistory extends Command {}

@@ -258,7 +258,8 @@ public sealed interface PeerMessage {
       long[] locks,
       String message,
       List<Write> unstaged,
-      @Nullable Deferral deferral)
+      @Nullable Deferral deferral,
+      @Since(FormatVersion.V0_7) List<String> edits)
       implements ToSequencer {
     @Override
     public boolean bulk() {

@@ -132,7 +132,14 @@ class HistoryTest {
     assertThat(commit)
         .isEqualTo(
             new Commit(
-                number, commit.time(), "ann", "Reroute 管 \"7\"\n", List.of(id), List.of(), true));
+                number,
+                commit.time(),
+                "ann",
+                "Reroute 管 \"7\"\n",
+                List.of(id),
+                List.of(),
+                true,
+                List.of()));
     assertThat(history.commit(created).message()).isEmpty();
   }
 

@@ -251,6 +251,7 @@ public final class LogCommand extends Subcommand {
       line.put("commit", commit.number())
           .put("time", commit.isDated() ? commit.time().toString() : null);
       line.put("author", commit.author()).put("message", commit.message());
+      commit.edits().forEach(line.putArray("edits")::add);
       commit.written().forEach(line.putArray("written")::add);
       commit.deleted().forEach(line.putArray("deleted")::add);
       out().println(line.put("changesRoots", commit.changesRoots()));
@@ -258,12 +259,15 @@ public final class LogCommand extends Subcommand {
       out()
           .printf(
               Locale.ROOT,
-              "%d  %s  %s  %s%s%n",
+              "%d  %s  %s  %s%s%s%n",
               commit.number(),
               commit.isDated() ? Moment.print(commit.time()) : "undated",
               printable(commit.author()),
               what,
-              commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');
+              commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"',
+              commit.edits().isEmpty()
+                  ? ""
+                  : "  edits: " + printable(String.join(", ", commit.edits()), " "));
     }
   }
 

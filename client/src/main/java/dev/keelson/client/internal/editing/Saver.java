@@ -196,7 +196,7 @@ final class Saver {
     }
     tx.finish(new Changes());
     state.keeper.completeSave(tx);
-    tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
+    tx.describeSave(log.size.messagesAnd(tx.message()), EditNames.of(log.edits()));
     SaveAttempt save =
         new SaveAttempt(
             tx.snapshot(),

@@ -131,7 +131,8 @@ public final class Committer {
               tx.message,
               tx.defers(),
               tx.deferred.toRequest(),
-              tx.writes.wholes(tx.cache.format));
+              tx.writes.wholes(tx.cache.format),
+              tx.editNames);
       announce(tx, incarnation, id);
       Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {

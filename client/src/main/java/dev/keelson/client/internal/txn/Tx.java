@@ -79,6 +79,7 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   private @Nullable Contention contention;
   private NodeStatus.@Nullable Releases releases;
   String message = "";
+  List<String> editNames = List.of();
   private boolean over;
 
   /**
@@ -510,8 +511,9 @@ public class Tx extends Attempt implements OpenTransaction, ReservedRoots.Writer
   }
 
   /** Like {@link #setMessage} for the joined messages of a session, which may be longer. */
-  public void setJoinedMessage(String text) {
+  public void describeSave(String text, List<String> edits) {
     message = text;
+    editNames = edits;
   }
 
   @Override

@@ -103,7 +103,8 @@ public record CommitLogReader(PastReads reads) {
         record.message(),
         written,
         objectsOf(record.deleted()),
-        written.size() < record.written().length);
+        written.size() < record.written().length,
+        record.edits());
   }
 
   private static List<Long> objectsOf(long[] ids) {

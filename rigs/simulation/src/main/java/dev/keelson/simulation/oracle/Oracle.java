@@ -183,6 +183,11 @@ public final class Oracle implements Tap {
     return commits.get((int) number - 1).run.wholeMessage();
   }
 
+  /** The labels of the edits that the commit with this number saved, as of the last check. */
+  public List<String> editsOf(long number) {
+    return commits.get((int) number - 1).run.editLabels;
+  }
+
   /** The objects that the commit with this number wrote or deleted, as of the last check. */
   public Set<Long> objectsOf(long number) {
     return commits.get((int) number - 1).run.writes.keySet().stream()

@@ -47,6 +47,8 @@ public final class Run {
   boolean writesThroughLibrary;
 
   private final int number;
+  final List<String> editLabels = new ArrayList<>();
+
   private final List<String> editMessages = new ArrayList<>();
   private final List<Sight> sights = new ArrayList<>();
   private final Set<Long> overwritten = new TreeSet<>();
@@ -160,7 +162,8 @@ public final class Run {
   }
 
   /** As a save, sees and writes what an edit did. */
-  public void repeat(Run edit) {
+  public void repeat(Run edit, String label) {
+    editLabels.add(label);
     saves = true;
     edit.committer = this;
     fault = edit.fault == null ? fault : edit.fault;

@@ -513,7 +513,8 @@ final class Commit {
         request.locks(),
         request.message(),
         parts.isEmpty() ? request.writes() : List.of(),
-        deferral());
+        deferral(),
+        feed.ledger().version().includes(FormatVersion.V0_7) ? request.edits() : List.of());
   }
 
   private Command.Commit command() {

@@ -41,6 +41,9 @@ final class CommitChecks {
       return new Refused(
           Reason.LIMIT,
           "A commit's message may have " + Limits.COMMIT_MESSAGE_CHARS + " characters at most");
+    } else if (commit.edits().size() > Limits.EDIT_NAMES
+        || commit.edits().stream().anyMatch(name -> name.length() > Limits.EDIT_NAME_CHARS)) {
+      return new Refused(Reason.LIMIT, "A commit names too many edits, or too long a one");
     } else if (commit.writes().isEmpty()
         || !ClientOutcomes.isWellFormed(commit.id())
         || commit.snapshot() < 0

@@ -117,7 +117,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpReques
       case "/" -> respond(context, OK, HTML, resource("status.html"));
       case "/objects" -> respond(context, OK, HTML, resource("objects.html"));
       case "/status.css" -> respond(context, OK, "text/css; charset=utf-8", resource("status.css"));
-      case "/status.js", "/latency.js", "/page.js", "/sessions.js", "/stored.js", "/objects.js" ->
+      case "/status.js",
+          "/latency.js",
+          "/page.js",
+          "/sessions.js",
+          "/stored.js",
+          "/tables.js",
+          "/objects.js" ->
           respond(context, OK, "text/javascript", resource(path.substring(1)));
       case "/status.json" -> answer(context, JSON, session -> StatusFormats.json(session.status()));
       case "/health.json" ->

@@ -84,6 +84,7 @@ final class ObjectQueries {
         row.put("millis", made.millis())
             .put("author", made.author())
             .put("message", made.message());
+        made.edits().forEach(row.putArray("edits")::add);
       }
     }
     return result.toString();

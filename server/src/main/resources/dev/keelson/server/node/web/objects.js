@@ -1,7 +1,8 @@
-// Shows the roots, or one object with its history, now or as of a commit.
+// Shows the roots, or one object with its history and, for a table, a search, now or as of a commit.
 
 import { byId, count, element, fillTable, quiet, size, visible } from "./page.js";
 import { fetchHistory, fetchObjects, fetchRoots, fieldsOf, hex, objectLink, ROOT_BUCKETS, typeOf } from "./stored.js";
+import { DEFINITION, findMembers, indexesOf } from "./tables.js";
 
 const BATCH = 100;
 const SHOWN_BYTES = 64;
@@ -110,8 +111,26 @@ async function showObject(id) {
     byId("value").append(entries ? renderEntries(entries, 0) : render({ bytes: object.bytes }));
   }
   byId("object-section").hidden = false;
+  if (typeOf(object) === DEFINITION) await showSearch(object).catch(showProblem);
   addTypes();
   await showHistory(object, [], null);
+}
+
+async function showSearch(table) {
+  const indexes = indexesOf(table.bytes);
+  const fields = byId("search").elements;
+  fields.by.append(...indexes.map(({ path }) => new Option(path, path, false, path === query.get("by"))));
+  fields.namedItem("id").value = table.id;
+  fields.at.value = at ?? "";
+  fields.key.value = query.get("key") ?? "";
+  byId("search").hidden = indexes.length === 0;
+  if (!query.has("by")) return;
+  const index = indexes.find(({ path }) => path === query.get("by"));
+  if (!index) throw new Error(`No index of the table begins with “${query.get("by")}”.`);
+  const members = await findMembers(index, query.get("key") ?? "", String(table.readAt), BATCH + 1);
+  byId("members-note").textContent = members.length > BATCH ? `The first ${BATCH}. The command keelson query lists them all.` : "";
+  fillTable("members", members.slice(0, BATCH).map((id) => [reference(id)]), "No member has this key");
+  byId("members-section").hidden = false;
 }
 
 const timeOf = (millis) => (millis ? new Date(millis).toISOString().slice(0, 19).replace("T", " ") : "–");
@@ -123,7 +142,7 @@ async function showHistory(object, later, through) {
     const text = deleted ? `${commit}, deleted` : String(commit);
     return commit === object.commit ? element("strong", text) : objectLink(object.id, commit, text);
   };
-  fillTable("history", all.map((v) => [commitCell(v), timeOf(v.millis), v.author ?? "–", v.message ?? ""]), "None is kept");
+  fillTable("history", all.map((v) => [commitCell(v), timeOf(v.millis), v.author ?? "–", v.message ?? "", v.edits?.join(", ") ?? ""]), "None is kept");
   byId("expired").hidden = earlier !== "expired";
   byId("earlier").hidden = earlier !== "more";
   byId("earlier").onclick = () => showHistory(object, all, String(all.at(-1).commit - 1)).catch((error) => showProblem(error, "earlier-problem"));

@@ -13,10 +13,10 @@ export function objectLink(id, at, text = `#${id}`) {
   return Object.assign(element("a", text), { href: `objects?id=${id}${atCommit(at)}` });
 }
 
-/** Each object's id, commit, deleted and bytes. A large one has its bytes only if asked for whole. */
+/** Each object's id, commit, deleted, bytes, and the commit it was readAt. A large one has its bytes only if asked for whole. */
 export async function fetchObjects(ids, at, whole = false) {
-  const { objects } = await getJson(`objects.json?ids=${encodeURIComponent(ids)}${atCommit(at)}${whole ? "&whole" : ""}`);
-  return objects.map((object) => ({ ...object, bytes: object.bytes === undefined ? null : fromBase64(object.bytes) }));
+  const { objects, commit } = await getJson(`objects.json?ids=${encodeURIComponent(ids)}${atCommit(at)}${whole ? "&whole" : ""}`);
+  return objects.map((object) => ({ ...object, readAt: commit, bytes: object.bytes === undefined ? null : fromBase64(object.bytes) }));
 }
 
 export const fetchHistory = (id, at) => getJson(`history.json?id=${encodeURIComponent(id)}${atCommit(at)}`);
@@ -56,7 +56,7 @@ function fromBase64(text) {
 export const hex = (bytes, separator) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(separator);
 const unsigned = (bytes) => BigInt(`0x0${hex(bytes, "")}`);
 
-class Input {
+export class Input {
   constructor(bytes, at) {
     Object.assign(this, { bytes, at, view: new DataView(bytes.buffer) });
   }
