@@ -11,6 +11,7 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.Client;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
@@ -130,6 +131,70 @@ class SiteCommandsTest {
     Reply.SiteReport after = admin.reportOf(site);
     assertThat(after.localFetches()).isGreaterThan(before.localFetches());
     assertThat(after.linkBytes() - before.linkBytes()).isLessThan(10_000);
+  }
+
+  @Test
+  void groupsSiteNodeServesOnlyThatGroupItsOwnAreas() throws IOException {
+    List<SlowLink> links = new ArrayList<>();
+    UnaryOperator<String> behindLink =
+        listen -> {
+          links.add(new SlowLink(listen));
+          return links.getLast().address();
+        };
+    try (LocalCluster cluster =
+            Clusters.started(
+                folder.resolve("cluster"),
+                Clusters.small(1).withTls(true).withAdvertise(behindLink));
+        SlowLink link = links.getFirst()) {
+      List<String> at = Clusters.at(cluster);
+      String home = "--folder=" + cluster.folder().path();
+      SiteAddress yard = new SiteAddress("site-yard", LoopbackPorts.reserve(), "yard");
+      Path bob = folder.resolve("bob");
+      Run.keelson("area", "create", "ferry", at).succeeds();
+      Run.keelson("area", "grant", "ferry", "yard", "write", at).succeeds();
+      Run.keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", bob)
+          .succeeds();
+      Run.keelson("site", "add", "yard", yard.address(), "--group=yard", at, home).succeeds();
+      Run.keelson("site", "add", "yard", yard.address(), "--group=other", at, home)
+          .failsWith("cannot change its group");
+      ClientOptions options = cluster.clientOptions();
+      link.delayBy(Duration.ofMillis(25));
+      try (LocalSite site =
+              new LocalSite(cluster.folder(), options, yard, yard.address(), Clusters.small(1));
+          Database firm = Database.connect(options);
+          Database owner = Database.connect(options.withArea("ferry"));
+          Client member = (Client) Database.connect(options.withCredentials(bob))) {
+        long secret = firm.update(tx -> tx.create(VALUE));
+        long part = owner.update(tx -> tx.create(VALUE));
+        site.awaitReady(1, Clusters.PATIENCE);
+        assertThat(Waiting.until(Clusters.PATIENCE, member.session::hasSite)).isTrue();
+
+        assertThat(member.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
+        member.write(tx -> tx.put(part, new byte[] {7}));
+        assertThatThrownBy(() -> member.read(view -> view.get(secret)))
+            .isInstanceOf(AccessDeniedException.class);
+        assertThat(((Client) firm).session.hasSite()).isFalse();
+
+        Ref<Mesh> hidden = Keelson.of(firm).update(tx -> tx.create(new Mesh(VALUE)));
+        long leading = Keelson.of(owner).update(tx -> tx.create(new Part(1, hidden))).id();
+        assertThat(
+                Run.keelson(
+                        "site",
+                        "preload",
+                        leading,
+                        "--cluster",
+                        cluster.address(1),
+                        "--credentials",
+                        bob)
+                    .succeeds())
+            .contains("Loaded 1 ");
+
+        Run.keelson("area", "grant", "ferry", "yard", "none", at).succeeds();
+
+        assertThatThrownBy(() -> member.read(view -> view.get(part)))
+            .isInstanceOf(AccessDeniedException.class);
+      }
+    }
   }
 
   private void assertNoWorkstationSharesAName(SiteAddress site, List<String> at, String home) {

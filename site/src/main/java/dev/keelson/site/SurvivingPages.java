@@ -4,6 +4,7 @@ import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,11 @@ final class SurvivingPages implements PageStore {
   @Override
   public boolean contains(long page) {
     return store.contains(page);
+  }
+
+  @Override
+  public boolean containsAny(LongPredicate pages) {
+    return store.containsAny(pages);
   }
 
   @Override

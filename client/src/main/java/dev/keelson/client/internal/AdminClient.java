@@ -15,6 +15,7 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
@@ -196,7 +197,10 @@ public final class AdminClient implements Admin {
 
   @Override
   public long allocate(int pages) {
-    Reply.Allocated allocated = call(new Request.Admin.Allocate(pages), Reply.Allocated.class);
+    Reply.Allocated allocated =
+        call(
+            new Request.Admin.Allocate(pages, client.transactions.homeArea(client.cache())),
+            Reply.Allocated.class);
     if (allocated.pages() < pages) {
       throw new LimitExceededException(
           "At most " + allocated.pages() + " pages can be allocated at once, not " + pages);
@@ -229,6 +233,19 @@ public final class AdminClient implements Admin {
       restoreBatch(history, batch);
     }
     return count;
+  }
+
+  /** Does nothing if there is an area of this name. */
+  public void createArea(String name) {
+    call(new Request.Admin.CreateArea(name), Reply.Done.class);
+  }
+
+  public void grant(String area, Areas.Grant grant) {
+    call(new Request.Admin.Grant(area, grant), Reply.Done.class);
+  }
+
+  public void restoreAreas(Areas areas) {
+    call(new Request.Admin.RestoreAreas(areas), Reply.Done.class);
   }
 
   /** The database through this connection, which a restore does not shut out. */

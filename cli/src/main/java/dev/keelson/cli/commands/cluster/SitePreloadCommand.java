@@ -32,8 +32,8 @@ import picocli.CommandLine.Parameters;
 
         Run it on any machine in the office. It reads as a workstation does, so a reader's
         credentials will do. It follows the references in typed objects, and from a table to
-        its indexes and members. Objects that the site node has do not cross the link again,
-        so after an interruption just run it once more.""")
+        its indexes and members, within the areas that you may read. Objects that the site node
+        has do not cross the link again, so after an interruption just run it once more.""")
 final class SitePreloadCommand extends Subcommand {
   /** A workstation looks for a site node at least every 16 s. */
   private static final Duration SEARCH_TIME = Duration.ofSeconds(20);
@@ -115,7 +115,9 @@ final class SitePreloadCommand extends Subcommand {
       if (view.get(id) instanceof byte[] value) {
         objects++;
         bytes += value.length;
-        LongStream.of(Links.toPrefetch(value, Set.of())).forEach(references);
+        LongStream.of(Links.toPrefetch(value, Set.of()))
+            .filter(target -> BaseView.mayRead(view, target))
+            .forEach(references);
       }
     }
     return new Step(objects, bytes, references.build().toArray());

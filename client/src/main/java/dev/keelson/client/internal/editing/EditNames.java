@@ -16,8 +16,8 @@ final class EditNames {
         edits.stream()
             .map(Edit::label)
             .filter(label -> !label.isEmpty())
-            .distinct()
             .map(EditNames::fitted)
+            .distinct()
             .toList();
     int named = Limits.EDIT_NAMES - 1;
     return names.size() <= Limits.EDIT_NAMES

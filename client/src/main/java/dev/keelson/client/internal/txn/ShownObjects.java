@@ -5,6 +5,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,7 @@ final class ShownObjects {
       scan(references, after, found::add);
       level = new PageMasks();
       found.stream()
-          .filter(id -> !seen.contains(id))
+          .filter(id -> !seen.contains(id) && BaseView.mayRead(next, id))
           .distinct()
           .limit(MOST_NEW_OBJECTS)
           .forEach(level::add);

@@ -87,6 +87,7 @@ function rounded(text, type) {
   if (type === "EXACT") return text;
   const real = type === "FLOAT" ? Math.fround(Number(text)) : Number(text);
   if (!Number.isFinite(real)) throw new Error(`${text} is too large for this field.`);
+  if (real !== 0 && Math.abs(real) < 1e-322) return real.toExponential(1); // Java prints at least two digits.
   return String(Number.isInteger(real) ? BigInt(real) : real);
 }
 
