@@ -1,1 +1,68 @@
 # Opening a zone
+
+This holds.
+
+## The problem
+
+At a round trip of 240 ms, 20 zones of a ship of 1,209,000 parts took a minute to open by one box query. The least is seven round trips, or 1.7 s: the table's definition, four levels of the index, the parts, and the read index.
+
+The time went in four ways:
+
+- A box search fetched its first 64 leaves together, and then met the others one by one, or fetched a whole branch.
+- A range of keys goes through 131 trees, and each of those waited for its own further leaves.
+- The read-ahead took each node for an object whose references would be read. Looking up one tag fetched 11 MB.
+- A page of which four nodes were wanted came whole.
+
+## The design
+
+`Lookahead` walks down all trees of a scan together, a level at a time, by the same rule by which the scan will skip. So it fetches exactly the nodes that a scan to the end reads. It replaces three separate prefetches, in `Tree`, `TreeScan` and `TableReader`.
+
+A lazy stream may end at any entry, so fetching all is wrong, and growing rounds cost more waits. But Java tells which it is: a stream that cannot end early calls `forEachRemaining`. That gets all leaves at once, and any other gets four times more in each round. Python's queries are iterators.
+
+A miss of a node or a definition draws no guesses. After eight such misses in one view it does, since a loop of look-ups gains by fetching the whole index.
+
+## Each change by itself
+
+The 1,209,000 parts at 240 ms, on a cold client. Cells are waits for data and megabytes received, which do not depend on the machine.
+
+| | One zone by box | 20 zones by box | 20 zones by range | A pipe run that meets 679 parts | One tag |
+|---|---|---|---|---|---|
+| Before | 30, 50 | 239, 164 | 34, 22 | 222, 149 | 5, 11 |
+| `Lookahead` | 6, 13 | 8, 52 | 5, 12 | 7, 42 | 5, 9.5 |
+| and no guesses from nodes | 6, 13 | 8, 52 | 5, 13 | 7, 42 | 5, 5.9 |
+| nor from the definition | 6, 2.3 | 8, 41 | 5, 2.8 | 7, 31 | 5, 0.1 |
+| and no whole pages | ROW |
+| What the query reads, before compression | 1.4 | 23 | 3.3 | 16 | 0.01 |
+
+TIMES
+
+## Site nodes
+
+`ColdSiteTest` makes a first visit to 12,800 parts in virtual time, at 240 ms. Times are in milliseconds.
+
+| | One batch | Along a chain | Down a tree |
+|---|---|---|---|
+| No site node | 942 | 2,178 | 2,678 |
+| A cold one, before | 1,258 | 4,178 | 7,178 |
+| The client guesses as if it had none, while three fetches in four are passed on | 1,258 | 2,178 | 2,678 |
+| and the site node's first window is a workstation's | 942 | 2,178 | 2,678 |
+
+[Guessing freely behind every site node](../site-nodes.md) had wasted its link, so a warm one still draws few guesses.
+
+`site preload` is an ordinary client that reads through the site node, so the protocol is unchanged. It asks for whole pages, as workstations may.
+
+## Not built
+
+**Another order for the box index.** The query now fetches only what it reads, but it reads far more than it finds: 16 MB of leaves for 679 parts. Keys are sorted by the cell's x first, so a box that is long in x touches most leaves of small parts in its range. A count of the leaves of 48 entries that each order would touch, on the same ship:
+
+| Order | One zone | 20 zones in a row | A pipe run along x | A deck | A frame across the ship |
+|---|---|---|---|---|---|
+| x, then y, then z | 333 | 5,996 | 4,631 | 20,198 | 520 |
+| Interleaved bits of the cell numbers | 166 | 2,340 | 1,427 | 12,006 | 1,164 |
+| Interleaved bits of the positions | 119 | 1,721 | 933 | 8,563 | 944 |
+
+The last gains 2.4 to 5 times, and loses 1.8 times on a frame. But every client maintains the index, so release 0.6.0 would have to be refused for each such table, and old indexes rebuilt. It is the next step for slow links: 23 MB take 3.7 s at 50 Mbit/s, and the proxy that gave these times has no such limit.
+
+**Reading on for a few entries before a skip.** Warm, one zone on the large ship took 1.5 ms without it, and 0.9, 1.4 and 2.3 ms when it passed 4, 16 and 64 entries. That was within the noise of the machine.
+
+**Several queries in one round trip.** Twenty queries in a row still wait for themselves, two or three times each.

@@ -6,6 +6,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
+import dev.keelson.client.internal.view.ShownObjects;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import java.lang.System.Logger.Level;

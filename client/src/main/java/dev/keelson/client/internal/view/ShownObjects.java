@@ -1,21 +1,19 @@
-package dev.keelson.client.internal.txn;
+package dev.keelson.client.internal.view;
 
 import dev.keelson.client.internal.ahead.References;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * What the views of the {@link RecentSnapshot} have lately read, and so will probably read again.
- * The client's lock guards it.
+ * What recent views have lately read, and so will probably read again. The client's lock guards it.
  */
-final class ShownObjects {
+public final class ShownObjects {
   /** An object stays for up to twice this time after its last read, or while nothing is read. */
   private static final long GENERATION_NANOS = 10_000_000_000L;
 
@@ -28,7 +26,7 @@ final class ShownObjects {
   private PageMasks older = new PageMasks();
   private long beganNanos;
 
-  void add(PageMasks reads, long nowNanos) {
+  public void add(PageMasks reads, long nowNanos) {
     if (newer.pageCount() == 0 || nowNanos - beganNanos > GENERATION_NANOS) {
       older = newer;
       newer = new PageMasks();
@@ -38,7 +36,7 @@ final class ShownObjects {
   }
 
   /** Leaves out what has been evicted, or a display larger than the cache would fetch for ever. */
-  void addCachedTo(PageMasks wanted, Cache cache) {
+  public void addCachedTo(PageMasks wanted, Cache cache) {
     for (PageMasks generation : List.of(older, newer)) {
       for (int i = 0; i < generation.pageCount(); i++) {
         if (cache.page(generation.page(i)) instanceof Page page) {
@@ -49,10 +47,10 @@ final class ShownObjects {
   }
 
   /**
-   * Caches these objects at an attempt's snapshot, and the small ones that they have begun to refer
-   * to since an earlier one, such as a part that a colleague has added. Needs no lock.
+   * Caches these objects at a view's snapshot, and the small ones that they have begun to refer to
+   * since an earlier one, such as a part that a colleague has added. Needs no lock.
    */
-  static void fetch(Attempt next, PageMasks wanted, long since) {
+  public static void fetch(OnlineView next, PageMasks wanted, long since) {
     next.prefetch(wanted);
     References references = new References();
     PageMasks seen = new PageMasks();
@@ -81,7 +79,7 @@ final class ShownObjects {
   }
 
   private static void collectChanged(
-      Attempt next, PageMasks objects, long since, List<byte[]> before, List<byte[]> after) {
+      OnlineView next, PageMasks objects, long since, List<byte[]> before, List<byte[]> after) {
     Cache cache = next.cache;
     for (int i = 0; i < objects.pageCount(); i++) {
       if (cache.page(objects.page(i)) instanceof Page page && page.newest() > since) {
