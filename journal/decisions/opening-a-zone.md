@@ -31,10 +31,8 @@ The 1,209,000 parts at 240 ms, on a cold client. Cells are waits for data and me
 | `Lookahead` | 6, 13 | 8, 52 | 5, 12 | 7, 42 | 5, 9.5 |
 | and no guesses from nodes | 6, 13 | 8, 52 | 5, 13 | 7, 42 | 5, 5.9 |
 | nor from the definition | 6, 2.3 | 8, 41 | 5, 2.8 | 7, 31 | 5, 0.1 |
-| and no whole pages | ROW |
+| and no whole pages | 6, 1.4 | 7, 23 | 5, 2.6 | 6, 17 | 5, 0.2 |
 | What the query reads, before compression | 1.4 | 23 | 3.3 | 16 | 0.01 |
-
-TIMES
 
 ## Site nodes
 
