@@ -26,7 +26,7 @@ class ColdQueriesTest {
 
   record Part(int number, int zone, Box box) {}
 
-  private record Query(Function<ObjectView, Stream<Ref<Part>>> run, Predicate<Part> finds) {}
+  record Query(Function<ObjectView, Stream<Ref<Part>>> run, Predicate<Part> finds) {}
 
   private record Cost(long found, long waits, long bytesFetched, long bytesRead) {}
 
