@@ -112,7 +112,8 @@ final class SitePreloadCommand extends Subcommand {
             .flatMap(page -> LongStream.range(0, Ids.SLOTS).map(slot -> Ids.of(page, (int) slot)))
             .toArray());
     for (long id : ids) {
-      if (view.get(id) instanceof byte[] value) {
+      byte[] value = view.get(id);
+      if (value != null) {
         objects++;
         bytes += value.length;
         LongStream.of(Links.toPrefetch(value, Set.of()))
