@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -73,20 +74,22 @@ final class RecordCommand implements Callable<Integer> {
       description = "The jars of 0.5.0, whose client the scene RELEASES then tries.")
   @Nullable Path earlierJars;
 
+  @Option(
+      names = "--previous",
+      paramLabel = "FOLDER",
+      description = "For the scene UPGRADE: target/lib-audit in a checkout of the previous release.")
+  @Nullable Path previousJars;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path root = Files.createDirectory(folder).toAbsolutePath();
     System.out.printf("Scene %s, seed %d, in %s%n", scene, seed, root);
     Tape tape = new Tape(root, "admin");
-    if (scene == Scene.HISTORY) {
+    if (scene == Scene.HISTORY || scene == Scene.MIRRORS) {
       tape.add(new RoomShort(System.nanoTime()));
     }
     Cluster cluster = new Cluster(root, port, scene.settings(), tape);
-    cluster.found(scene.nodes());
-    if (scene.hasSite()) {
-      cluster.addSite();
-    }
-    Releases releases = scene == Scene.RELEASES ? new Releases(cluster) : null;
+    Releases releases = found(cluster);
     Counters counters = new Counters(cluster);
     Auditor auditor = new Auditor(cluster::adminOptions, root, tape);
     Office office = new Office(cluster, scene.hasSite(), calm, hastySeconds);
@@ -109,7 +112,7 @@ final class RecordCommand implements Callable<Integer> {
     cluster.crashAndRecover();
     long newest = auditor.readBack();
     tape.require(cluster.run("check"), Rule.CONSTRAINTS_HOLD, "keelson check finds a fault");
-    if (releases != null) {
+    if (releases != null && scene == Scene.RELEASES) {
       releases.tryFloor();
       if (earlierJars != null) {
         releases.tryEarlierRelease(earlierJars);
@@ -120,12 +123,26 @@ final class RecordCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Returns the releases, if the scene mixes two. */
+  private @Nullable Releases found(Cluster cluster) throws IOException, InterruptedException {
+    if (scene == Scene.UPGRADE) {
+      return Releases.foundWithPrevious(
+          cluster, scene.nodes(), Objects.requireNonNull(previousJars, "Give --previous"));
+    }
+    cluster.found(scene.nodes());
+    if (scene.hasSite()) {
+      cluster.addSite();
+    }
+    return scene == Scene.RELEASES ? Releases.withNext(cluster) : null;
+  }
+
   private List<Fault> deck(Random random) {
     List<Fault> deck = new ArrayList<>();
     for (int i = 0; i < rounds; i++) {
       deck.addAll(faults == null ? scene.faults() : faults);
     }
     Collections.shuffle(deck, random);
+    deck.addAll(0, scene.firstFaults());
     deck.addAll(scene.lastFaults());
     return deck;
   }

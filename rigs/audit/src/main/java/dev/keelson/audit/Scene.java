@@ -13,7 +13,9 @@ enum Scene {
   SIX,
   SITE,
   HISTORY,
-  RELEASES;
+  RELEASES,
+  UPGRADE,
+  MIRRORS;
 
   private static final List<String> ALWAYS =
       List.of(
@@ -41,13 +43,13 @@ enum Scene {
   int nodes() {
     return switch (this) {
       case SIX -> 6;
-      case HISTORY -> 4;
+      case HISTORY, UPGRADE, MIRRORS -> 4;
       case THREE, SITE, RELEASES -> 3;
     };
   }
 
   boolean hasSite() {
-    return this == SITE || this == RELEASES;
+    return this == SITE || this == RELEASES || this == UPGRADE;
   }
 
   /** Lines for each node's settings. */
@@ -119,7 +121,20 @@ enum Scene {
               Fault.DAMAGE_HISTORY,
               Fault.SMALL_DISK,
               Fault.FREEZE_CLIENT);
-      case RELEASES ->
+      case MIRRORS ->
+          List.of(
+              Fault.SWITCH_OVER,
+              Fault.SWITCH_OVER,
+              Fault.SWITCH_OVER,
+              Fault.CUT_MIRRORS,
+              Fault.KILL,
+              Fault.FREEZE,
+              Fault.WIPE,
+              Fault.ROLL_BACK,
+              Fault.SMALL_DISK,
+              Fault.REPLACE,
+              Fault.KILL_ALL);
+      case RELEASES, UPGRADE ->
           List.of(
               Fault.SWAP_RELEASE,
               Fault.SWAP_RELEASE,
@@ -131,11 +146,21 @@ enum Scene {
     };
   }
 
-  /** What follows the shuffled faults. */
+  /** What comes before the shuffled faults. */
+  List<Fault> firstFaults() {
+    return switch (this) {
+      case UPGRADE -> List.of(Fault.SWAP_RELEASE);
+      case MIRRORS -> List.of(Fault.ADD_MIRRORS);
+      default -> List.of();
+    };
+  }
+
+  /** What follows them. */
   List<Fault> lastFaults() {
-    return this == RELEASES
-        ? List.of(Fault.FINISH_UPGRADE, Fault.WIPE, Fault.FREEZE, Fault.CUT_SITE)
-        : List.of();
+    return switch (this) {
+      case RELEASES, UPGRADE -> List.of(Fault.FINISH_UPGRADE, Fault.WIPE, Fault.FREEZE, Fault.CUT_SITE);
+      default -> List.of();
+    };
   }
 
   List<String> mustReach() {
@@ -168,6 +193,10 @@ enum Scene {
                   "baselines_read_past_horizon",
                   "baselines_compared",
                   "versions_copied");
+          case UPGRADE ->
+              Stream.of(
+                  "early_finish_refused", "upgrade_finished", "old_node_refused", "ledger_checks", "stage_batches");
+          case MIRRORS -> Stream.of("switch_overs", "stage_batches", "ledger_checks");
           case RELEASES ->
               Stream.of(
                   "early_finish_refused",

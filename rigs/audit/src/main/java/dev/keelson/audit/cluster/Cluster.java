@@ -163,18 +163,49 @@ public final class Cluster {
 
   void replace(String node) throws IOException, InterruptedException {
     String fresh = nodeName(++nodesMade);
-    Process command =
-        command("replace-node", node.substring("node-".length()), network.address(fresh));
-    while (!Files.exists(home.resolve(fresh).resolve("keelson.toml")) && command.isAlive()) {
-      Thread.sleep(50);
+    if (network.joinsSites(node, fresh)) {
+      network.placeAbroad(fresh);
     }
-    Thread.sleep(700);
-    start(fresh);
-    nodes.add(fresh);
+    Process command = command("replace-node", numberOf(node), network.address(fresh));
+    startOnceMade(fresh, command);
     tape.require(succeeds(command), Rule.RECOVERS, "replace-node fails for " + node);
     processes.kill(node);
     nodes.remove(node);
     Folders.delete(dataOf(node));
+  }
+
+  void addMirrors() throws IOException, InterruptedException {
+    List<String> mirrors = Stream.generate(() -> nodeName(++nodesMade)).limit(3).toList();
+    mirrors.forEach(network::placeAbroad);
+    Process command =
+        command(
+            Stream.concat(Stream.of("add-mirror"), mirrors.stream().map(network::address))
+                .toArray(String[]::new));
+    for (String mirror : mirrors) {
+      startOnceMade(mirror, command);
+    }
+    tape.require(succeeds(command), Rule.RECOVERS, "add-mirror fails");
+  }
+
+  void switchOver() throws IOException, InterruptedException {
+    String leader = leader();
+    String mirror =
+        nodes.stream().filter(node -> network.joinsSites(leader, node)).findFirst().orElseThrow();
+    tape.require(run("switch-over", numberOf(mirror)), Rule.RECOVERS, "switch-over fails");
+    tape.count("switch_overs");
+  }
+
+  private void startOnceMade(String node, Process maker) throws IOException, InterruptedException {
+    while (!Files.exists(home.resolve(node).resolve("keelson.toml")) && maker.isAlive()) {
+      Thread.sleep(50);
+    }
+    Thread.sleep(700);
+    start(node);
+    nodes.add(node);
+  }
+
+  private static String numberOf(String node) {
+    return node.substring("node-".length());
   }
 
   boolean canReplace() {

@@ -34,7 +34,10 @@ public enum Fault {
   FREEZE_FAR_CLIENT(true),
   CUT_FAR_CLIENT(true),
   SWAP_RELEASE(true),
-  FINISH_UPGRADE(true);
+  FINISH_UPGRADE(true),
+  ADD_MIRRORS(true),
+  CUT_MIRRORS(true),
+  SWITCH_OVER(true);
 
   /**
    * Whether the docs promise that a {@code read} or {@code update} with the default timeout gets no

@@ -152,6 +152,9 @@ public final class Nemesis {
       case CUT_CLIENT -> cutClient(any(List.of(Desk.LARGE, Desk.TINY, Desk.MANY, Desk.HASTY)));
       case SWAP_RELEASE -> Objects.requireNonNull(releases).swap(node);
       case FINISH_UPGRADE -> Objects.requireNonNull(releases).finish();
+      case ADD_MIRRORS -> cluster.addMirrors();
+      case CUT_MIRRORS -> cut(network::joinsSites);
+      case SWITCH_OVER -> cluster.switchOver();
       default -> strikeOffice(fault);
     }
   }

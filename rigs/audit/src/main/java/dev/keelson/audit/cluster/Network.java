@@ -31,6 +31,7 @@ final class Network {
   private final Set<Socket> stalled = ConcurrentHashMap.newKeySet();
   private final Predicate<String> isFar;
   private volatile BiPredicate<String, String> severed = (_, _) -> false;
+  private final Set<String> abroad = ConcurrentHashMap.newKeySet();
   private volatile Duration oneWay = Duration.ZERO;
   private int parties;
 
@@ -64,7 +65,16 @@ final class Network {
   }
 
   boolean crossesLongLink(String from, String to) {
-    return isFar.test(from) != isFar.test(to);
+    return isFar.test(from) != isFar.test(to) || joinsSites(from, to);
+  }
+
+  /** Puts a node in the second server room. That is far from the first, but not from the desks. */
+  void placeAbroad(String node) {
+    abroad.add(node);
+  }
+
+  boolean joinsSites(String from, String to) {
+    return Cluster.isNode(from) && Cluster.isNode(to) && abroad.contains(from) != abroad.contains(to);
   }
 
   void setLongLink(Duration roundTrip) {

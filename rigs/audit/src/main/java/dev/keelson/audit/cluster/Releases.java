@@ -8,20 +8,49 @@ import dev.keelson.torture.upgrade.NextRelease;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Runs this release beside the next, and tries what the docs say that each may and may not do. */
+/** Runs two releases side by side, and tries what the docs say that each may and may not do. */
 public final class Releases {
   private final Cluster cluster;
+  private final String earlier;
   private final String next;
   private boolean isFinished;
 
-  /** Two of the desks run the next release from the start, and so does node 2. */
-  public Releases(Cluster cluster) throws IOException, InterruptedException {
+  private Releases(Cluster cluster, String earlier, String next) {
     this.cluster = cluster;
-    next = NextRelease.build(cluster.folder.resolve("next")).classPath();
+    this.earlier = earlier;
+    this.next = next;
+  }
+
+  /** Two of the desks run the next release from the start, and so does node 2. */
+  public static Releases withNext(Cluster cluster) throws IOException, InterruptedException {
+    String next = NextRelease.build(cluster.folder.resolve("next")).classPath();
     cluster.processes.install(Desk.LARGE.label(), next);
     cluster.processes.install(Desk.FAR.label(), next);
-    swap(Cluster.nodeName(2));
+    Releases releases = new Releases(cluster, Jvm.THIS_RELEASE, next);
+    releases.swap(Cluster.nodeName(2));
+    return releases;
+  }
+
+  /**
+   * Founds the cluster with the previous release, whose jars and audit are in this folder. Half of
+   * the desks stay with that release.
+   */
+  public static Releases foundWithPrevious(Cluster cluster, int size, Path jars)
+      throws IOException, InterruptedException {
+    String previous = jars.toAbsolutePath() + "/*";
+    Stream.of(
+            Stream.of(Cluster.ADMIN, Cluster.SITE),
+            IntStream.rangeClosed(1, size).mapToObj(Cluster::nodeName),
+            Stream.of(Desk.MANY, Desk.HASTY, Desk.FARFILE, Desk.FARDESIGNER).map(Desk::label))
+        .flatMap(parties -> parties)
+        .forEach(party -> cluster.processes.install(party, previous));
+    cluster.found(size);
+    cluster.addSite();
+    cluster.processes.install(Cluster.ADMIN, Jvm.THIS_RELEASE);
+    return new Releases(cluster, previous, Jvm.THIS_RELEASE);
   }
 
   /**
@@ -31,7 +60,7 @@ public final class Releases {
   void swap(String node) throws IOException, InterruptedException {
     if (isFinished) {
       cluster.processes.kill(node);
-      cluster.processes.install(node, Jvm.THIS_RELEASE);
+      cluster.processes.install(node, earlier);
       Process old = cluster.start(node);
       expect(old.waitFor(30, TimeUnit.SECONDS) && old.exitValue() != 0, "old_node_refused");
       install(node, next);
@@ -98,7 +127,7 @@ public final class Releases {
   }
 
   private void toggle(String server) throws IOException, InterruptedException {
-    install(server, runsNext(server) ? Jvm.THIS_RELEASE : next);
+    install(server, runsNext(server) ? earlier : next);
   }
 
   private void install(String server, String classPath) throws IOException, InterruptedException {
