@@ -152,7 +152,11 @@ public final class Nemesis {
       case CUT_CLIENT -> cutClient(any(List.of(Desk.LARGE, Desk.TINY, Desk.MANY, Desk.HASTY)));
       case SWAP_RELEASE -> Objects.requireNonNull(releases).swap(node);
       case FINISH_UPGRADE -> Objects.requireNonNull(releases).finish();
-      case ADD_MIRRORS -> cluster.addMirrors();
+      case ADD_MIRRORS -> {
+        cluster.addMirrors();
+        // This desk opens new connections, so it must be given both sites' addresses.
+        killClient(Desk.MANY);
+      }
       case CUT_MIRRORS -> cut(network::joinsSites);
       case SWITCH_OVER -> cluster.switchOver();
       default -> strikeOffice(fault);
