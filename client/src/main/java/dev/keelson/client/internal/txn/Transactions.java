@@ -9,6 +9,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */
@@ -16,6 +17,7 @@ public final class Transactions {
   public final Session session;
   final Heat heat;
   final WriteGuard guard;
+  final Function<Tx, CommitHook> hooks;
   final HotObjectUsage hotUsage;
   public final Fetcher fetcher;
   public final Refiller refiller;
@@ -29,7 +31,13 @@ public final class Transactions {
   private @Nullable AllocatedPages space;
 
   public Transactions(
-      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, long timeoutNanos) {
+      Session session,
+      Fetcher fetcher,
+      Refiller refiller,
+      WriteGuard guard,
+      Function<Tx, CommitHook> hooks,
+      long timeoutNanos) {
+    this.hooks = hooks;
     this.guard = guard;
     this.session = session;
     heat = new Heat(session.platform);

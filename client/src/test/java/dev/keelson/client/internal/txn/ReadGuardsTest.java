@@ -14,6 +14,7 @@ import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.work.Bookkeeping;
@@ -176,6 +177,7 @@ class ReadGuardsTest extends ScriptedTest {
             new Refiller(
                 client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
             Bookkeeping.GUARD,
+            TableHook::new,
             1);
     var making =
         CompletableFuture.runAsync(
