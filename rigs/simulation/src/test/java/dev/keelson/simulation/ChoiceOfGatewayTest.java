@@ -4,17 +4,22 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Program;
 import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Workstation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,17 +102,7 @@ final class ChoiceOfGatewayTest {
   @Test
   void theGatewaysOfALargeClusterGetTheFeedFromTheLeaderAndRelayNone() {
     startReading(40);
-    Set<Integer> relayed = new TreeSet<>();
-    scene.cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            if (message instanceof PeerMessage.Relay) {
-              relayed.add(to);
-            }
-            return true;
-          }
-        });
+    Set<Integer> relayed = receiversOf(PeerMessage.Relay.class);
 
     scene.world.run(SECONDS);
 
@@ -136,6 +131,70 @@ final class ChoiceOfGatewayTest {
     pauseOften(slow.program(), 10 * SECONDS);
 
     scene.await("its verdict", () -> slow.measure("times_slow") > 0);
+  }
+
+  @Test
+  void onlyTheGatewaysOfALargeClusterAreSentTheWritesToABusyPage() {
+    startReading(30);
+    long[] parts = users.getFirst().call(db -> db.update(ChoiceOfGatewayTest::createPage));
+    Set<Integer> previewed = receiversOf(PeerMessage.Preview.class);
+
+    for (int round = 0; round < 20; round++) {
+      int first = round % 5 * 12;
+      users
+          .getFirst()
+          .call(
+              db ->
+                  db.write(
+                      tx ->
+                          LongStream.of(parts)
+                              .skip(first)
+                              .limit(12)
+                              .forEach(id -> tx.put(id, tx.get(id)))));
+      users.forEach(user -> user.start(db -> db.read(view -> view.getMany(parts))));
+      scene.world.run(120 * MILLIS);
+    }
+
+    previewed.remove(scene.leader().id());
+    assertThat(previewed).isNotEmpty().isSubsetOf(gateways().stream().map(Machine::id).toList());
+  }
+
+  @Test
+  void theConnectionsOfARestoreStaySpreadOverALargeCluster() {
+    startReading(20);
+    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+
+    for (String node : all) {
+      Workstation worker = scene.cluster.addWorkstation();
+      var _ =
+          worker.call(
+              () -> AdminClient.connect(ClientOptions.of(all), worker).startingAt(node).describe());
+    }
+    scene.world.run(5 * SECONDS);
+
+    assertThat(gateways()).hasSize(all.length);
+  }
+
+  private static long[] createPage(Transaction tx) {
+    long first = tx.createApart(new byte[200]);
+    return LongStream.range(0, 60)
+        .map(i -> i == 0 ? first : tx.create(new byte[200], first))
+        .toArray();
+  }
+
+  private Set<Integer> receiversOf(Class<? extends PeerMessage> kind) {
+    Set<Integer> receivers = new TreeSet<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (kind.isInstance(message)) {
+              receivers.add(to);
+            }
+            return true;
+          }
+        });
+    return receivers;
   }
 
   /** As long steps or a collector would. */

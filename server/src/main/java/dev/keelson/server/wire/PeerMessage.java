@@ -282,8 +282,23 @@ public sealed interface PeerMessage {
    */
   record Deferral(List<Request.DeferredRead> reads, List<Write> staged) {}
 
+  /**
+   * A client's request for the sequencer.
+   *
+   * @param turnMicros for a reservation, how long its client is expected to take from the grant
+   *     until its commit reaches the gateway; or 0
+   */
   @Tag(11)
-  record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {
+  record Forward(
+      long call,
+      Principal principal,
+      Request.Sequenced request,
+      @Since(value = FormatVersion.V0_7, droppable = true) long turnMicros)
+      implements ToSequencer {
+    public Forward(long call, Principal principal, Request.Sequenced request) {
+      this(call, principal, request, 0);
+    }
+
     @Override
     public boolean bulk() {
       return switch (request instanceof Request.Ticketed ticketed ? ticketed.change() : request) {
@@ -406,10 +421,20 @@ public sealed interface PeerMessage {
    * A mirror node's word to the others of its site, and to the leader.
    *
    * @param fetches whether it can get values from the main site, as far as it knows
+   * @param copies whether it lacks part of a shard
+   * @param waits whether the leader's log has left it behind, and it keeps its state for now
+   * @param isFull whether its disk has no room for more
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
-  record MirrorProgress(long identity, MirrorState.Held held, boolean fetches)
+  record MirrorProgress(
+      long identity,
+      MirrorState.Held held,
+      long appliedIndex,
+      boolean fetches,
+      boolean copies,
+      boolean waits,
+      boolean isFull)
       implements OfMirrors {}
 
   /**
