@@ -1,0 +1,46 @@
+# The promises that 0.7.0 adds or changes
+
+Model-listed from the manual and the changelog, by an independent model tester. It continues [the list of 0.5.0](../promises.md), and an id from there keeps its subject.
+Exceptions drop their suffix, as in `Conflict`. [The record](independent-test-of-the-record.md) says what was checked, and how.
+
+## Editing
+
+These replace L27 and E2 to E5.
+
+| id | promise |
+|---|---|
+| E20 | `modify` is given the present value. The edit clashes if the session last showed an older one, and a redo clears that |
+| E21 | `put(ref, from, to)` writes only the fields in which `to` differs from `from`, and throws `StaleValue` if a colleague has changed one of them |
+| E22 | A plain `put` or a deletion clashes if a colleague has changed the object since the session first showed it. No redraw, redo, merge or save ends that, and a session's file remembers it |
+| E23 | `redo` accepts only the listed clashes and displayed changes, and otherwise throws `Conflict`. It does not run a plain `put` over a changed value that the session had shown |
+| E24 | `merge` keeps each stored field that only one side changed, and asks about each that both changed, even to the same value. It refuses while another clashing edit only read the object |
+| E25 | `resolve` gives a null `base` unless it is certain. It refuses if both sides made the same change, or if its function would decide a field that the record does not see whole |
+| E26 | A redo gives the same key the same id. It throws `NoSuchObject` and keeps the edits if one created something without a key, or if a later edit uses an object whose key is gone |
+| E27 | After a restore, an edit clashes if what it read has another value, and as `Unverified` if one of its objects needs a new id |
+| E28 | A typed write adds a reference only to an object that exists, has existed or is created with it, or that something which it read refers to |
+| E29 | Spare ids live beside the cache file. If ids collide all the same, the session refuses reads and edits until it is reopened |
+
+## A second site
+
+| id | promise |
+|---|---|
+| M1 | Mirrors vote in nothing and serve nobody. No commit waits for them, also when the link is slow or cut |
+| M2 | `add-mirror` ends when the site could take over. `drain-node`, `replace-node` and `maintenance` work on mirrors |
+| M3 | A switch-over loses nothing, and workstations move by themselves. If it is interrupted, a take-over at the new site loses nothing |
+| M4 | A take-over happens only on an order, may be repeated, and refuses while a quorum of the main site is heard |
+| M5 | It keeps the database as it was at one point of the log, with that point's history, baselines, claims and revocations. History that mirrors were still fetching is lost |
+| M6 | It keeps every commit for which `awaitSecondSite` has returned, unless most of a shard's mirrors have lost their disks. The call throws `CommitLost` for a lost one |
+| M7 | A transaction sees the old history or the new one, never a mix. Caches, cache files and site nodes drop what is newer than that point |
+| M8 | A lost commit's number is never given again, and throws `SnapshotTooOld`. A commit in doubt that was lost resolves as aborted or unknown |
+| M9 | Unsaved edits stay, and clash where they rest on a lost commit. `onLostCommits` tells a program of its own losses |
+| M10 | The old nodes halt before their logs change, and `lost-commits` lists what only they have |
+| M11 | `status` is degraded once the lag passes 5 s. While the mirrors copy after a long outage no take-over is possible, and `salvage` gives the state from before it |
+
+## Upgrades and tools
+
+| id | promise |
+|---|---|
+| U10 | From 0.6.0, nodes restart one at a time and no call fails. They can go back until `upgrade finish`, and not afterwards. Clients of both releases work throughout |
+| Q1 | `query` answers as of one commit |
+| Q2 | `update` stores only the cells that were changed, all or none, and refuses a row whose object has changed since the query |
+| Q3 | `revert` takes back an author's commits by field, in one commit that can be undone. A field that no longer has the author's value is a conflict |
