@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,10 @@ final class Residency {
     this.budgetBytes = budgetBytes;
     this.place = place;
     this.onDropped = onDropped;
+  }
+
+  boolean containsAny(LongPredicate test) {
+    return pages.keySet().longStream().anyMatch(test);
   }
 
   @Nullable CachedPage get(long id) {

@@ -7,7 +7,6 @@ import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
@@ -180,19 +179,20 @@ final class PulledPagesTest {
   void aLongReadHearsFromItsGatewayAgain() {
     read();
     workElsewhere(8);
-    List<Reply> refreshes = scene.repliesTo(Request.Refresh.class, reader.workstation::equals);
-    reader.call(
-        db ->
-            db.read(
-                view -> {
-                  Set<Byte> rounds = roundsIn(view);
-                  reader.workstation.sleep(200 * World.MILLIS);
-                  return rounds;
-                }));
-    assertThat(refreshes).hasSize(1);
+    Set<Long> trips = momentsOfRequests();
+    long endedMicros =
+        reader.call(
+            db ->
+                db.read(
+                    view -> {
+                      roundsIn(view);
+                      reader.workstation.sleep(200 * World.MILLIS);
+                      return scene.world.nowMicros();
+                    }));
+    assertThat(trips).filteredOn(micros -> micros >= endedMicros).hasSize(1);
   }
 
-  /** Promise 4. It has asked for a read index at a pulled page, or before its body. */
+  /** Promise 4. It has heard from its gateway at a pulled page, or before its body. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aReadThatIsCutOffInItsBodyDoesNotCommit(boolean pulls) {

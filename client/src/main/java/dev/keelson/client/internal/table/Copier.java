@@ -9,6 +9,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Changes;
@@ -16,6 +17,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.table.CopyJournal.State;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -96,6 +100,28 @@ public final class Copier {
       }
       return new Copier(job, (Loader) database, name, source, graph).run(start);
     }
+  }
+
+  /** A root that leads to an object. */
+  public record Reference(String root, long object) {}
+
+  /**
+   * Another root that leads into what a copy of this one would take. It may read all objects that
+   * the roots lead to.
+   */
+  public static Optional<Reference> findReferenceInto(View view, String root, Shared shared) {
+    PageMasks copied = new Originals(view, view.root(root).orElseThrow(), shared).objects;
+    Originals others = new Originals(view, 0, new Shared(Set.of(), Set.of()));
+    for (Map.Entry<String, Long> other : view.roots().entrySet()) {
+      if (!other.getKey().equals(root) && !ReservedRoots.contains(other.getKey())) {
+        others.addFrom(other.getValue());
+        OptionalLong found = others.firstMetAmong(copied);
+        if (found.isPresent()) {
+          return Optional.of(new Reference(other.getKey(), found.getAsLong()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Deletes what an unfinished copy has stored, and tells whether there was one. */
@@ -212,7 +238,7 @@ public final class Copier {
             tx -> {
               checkIsFree(tx, name);
               ReservedRoots.allowIn(tx);
-              long id = tx.createApart(new byte[0]);
+              long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
               loader.load(

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ final class SiteDisk implements PageStore {
   @Override
   public boolean contains(long page) {
     return pages.containsKey(page);
+  }
+
+  @Override
+  public boolean containsAny(LongPredicate pages) {
+    return this.pages.keySet().stream().mapToLong(PageStore::pageOf).anyMatch(pages);
   }
 
   @Override
