@@ -9,7 +9,6 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.UndoCommits;
-import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
@@ -17,7 +16,6 @@ import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
-import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
@@ -33,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -46,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHistory implements History {
   /** Says what to keep of a value that a commit has left. */
-  private interface Keeper {
+  interface Keeper {
     byte @Nullable [] keep(long id, byte @Nullable [] value);
   }
 
@@ -149,18 +146,7 @@ final class ClientHistory implements History {
       throw new IllegalArgumentException(
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
-    PastReads reads = reads();
-    CommitRecord record = wholeRecord(reads, commit);
-    Function<Tx, Boolean> undo =
-        UndoPlan.of(
-            commit,
-            record.message(),
-            changesToUndo(reads, commit, changedBy(record), Undo::fingerprint),
-            bookkeepingAt(reads, commit),
-            new Alternatives(client.transactions, reads.cache()),
-            later -> new CommitLogReader(reads).record(later).message(),
-            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
-    return client.runner.update(reads.cache(), undo).commitNumber();
+    return new UndoCall(client, reads(), commit).run();
   }
 
   /** Reads what these commits changed. They must be in order, and fit one transaction together. */
@@ -200,7 +186,7 @@ final class ClientHistory implements History {
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
-  private static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
+  static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
     long[] buckets =
         IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
     Map<String, Long> roots = new HashMap<>();
@@ -223,8 +209,8 @@ final class ClientHistory implements History {
           if (bytes[0] > Limits.TRANSACTION_BYTES) {
             throw new LimitExceededException(
                 ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
-                        + " can write. Nothing was changed. The values can be read as of commit %d.")
-                    .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
+                        + " can write. Nothing was changed. Use `undo` for that commit.")
+                    .formatted(commit, Limits.TRANSACTION_BYTES));
           }
         };
     forEachChange(reads, commit, ids, keeper, keep);
@@ -233,7 +219,7 @@ final class ClientHistory implements History {
   }
 
   /** Undoing only the part that a group can see would leave a state that nobody made. */
-  private static CommitRecord wholeRecord(PastReads reads, long commit) {
+  static CommitRecord wholeRecord(PastReads reads, long commit) {
     CommitRecord record = new CommitLogReader(reads).record(commit);
     Rights rights = reads.cache().rights();
     if (rights.isRestricted() && record.message().equals(CommitRecord.PARTLY_HIDDEN)) {
@@ -244,13 +230,13 @@ final class ClientHistory implements History {
     return record;
   }
 
-  private static long[] changedBy(CommitRecord record) {
+  static long[] changedBy(CommitRecord record) {
     return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
         .toArray();
   }
 
   /** Keeps only the later values meanwhile, which one transaction's limit bounds. */
-  private static void forEachChange(
+  static void forEachChange(
       PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));
