@@ -27,14 +27,14 @@ These replace L27 and E2 to E5.
 | M1 | Mirrors vote in nothing and serve nobody. No commit waits for them, also when the link is slow or cut |
 | M2 | `add-mirror` ends when the site could take over. `drain-node`, `replace-node` and `maintenance` work on mirrors |
 | M3 | A switch-over loses nothing, and workstations move by themselves. If it is interrupted, a take-over at the new site loses nothing |
-| M4 | A take-over happens only on an order, may be repeated, and refuses while a quorum of the main site is heard |
+| M4 | A take-over happens only on an order, may be repeated, and refuses while a quorum of the main site is heard, or while an absent mirror may have more than restarted ones |
 | M5 | It keeps the database as it was at one point of the log, with that point's history, baselines, claims and revocations. History that mirrors were still fetching is lost |
 | M6 | It keeps every commit for which `awaitSecondSite` has returned, unless most of a shard's mirrors have lost their disks. The call throws `CommitLost` for a lost one |
 | M7 | A transaction sees the old history or the new one, never a mix. Caches, cache files and site nodes drop what is newer than that point |
 | M8 | A lost commit's number is never given again, and throws `SnapshotTooOld`. A commit in doubt that was lost resolves as aborted or unknown |
 | M9 | Unsaved edits stay, and clash where they rest on a lost commit. `onLostCommits` tells a program of its own losses |
 | M10 | The old nodes halt before their logs change, and `lost-commits` lists what only they have |
-| M11 | `status` is degraded once the lag passes 5 s. While the mirrors copy after a long outage no take-over is possible, and `salvage` gives the state from before it |
+| M11 | `status` is degraded once the lag passes 5 s. While three mirrors copy after a long outage, a take-over is possible from the state before it |
 
 ## Upgrades and tools
 
@@ -44,3 +44,27 @@ These replace L27 and E2 to E5.
 | Q1 | `query` answers as of one commit |
 | Q2 | `update` stores only the cells that were changed, all or none, and refuses a row whose object has changed since the query |
 | Q3 | `revert` takes back an author's commits by field, in one commit that can be undone. A field that no longer has the author's value is a conflict |
+| Q4 | An undo that fits a transaction is atomic. A larger one first checks for later work, then commits in parts that each keep the tables' constraints, and is finished by running it again. This narrows C46 |
+| Q5 | A cold query waits once for each level of its index. `site preload` loads all that a root leads to |
+| Q6 | A save records up to 20 labels of its edits. The object page finds a table's members by the first field of an index |
+
+## Recent views
+
+| id | promise |
+|---|---|
+| V1 | `readRecent` shows the state after one commit, which has every commit that was acknowledged the stated age before the call. Without one so young it waits, and throws at its timeout |
+| V2 | It has the client's own commits, all that its watches have reported, and all that its earlier recent views showed |
+| V3 | It throws `IllegalState` inside an update or edit |
+| V4 | A save validates all that a `writeRecent` read |
+| V5 | A redraw of cached objects does not wait, at any distance, while colleagues change them |
+
+## Areas
+
+| id | promise |
+|---|---|
+| A1 | A group reads and changes only the areas that it is granted, by any call, command, page, site node or the bridge. A denial throws `AccessDenied`, and never reads as an absent object |
+| A2 | Only these stay visible: roots' names and ids, the ids in references, commits' numbers and times, baselines' names and authors, the nodes' addresses, and who changed, locked or claimed its own objects |
+| A3 | An object never changes its area. A new one goes to its neighbour's, the client's named one, or the one that its transaction changes, and is refused if that is not clear |
+| A4 | Once a right is taken away, no commit that needs it succeeds. Clients and site nodes erase what they may no longer read, from their files too, and keep unsaved edits |
+| A5 | Rights survive restarts and a take-over. A restore has those of its backup, and serves no group until it is promoted |
+| A6 | One key can be revoked, for ever and through its renewals, while its owner's name stays usable |
