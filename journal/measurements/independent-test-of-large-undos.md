@@ -36,3 +36,15 @@ Another independent model tester tried the mended undo on four real nodes, and f
 - An object whose field leads to a deleted index can return before that index does. Readers then get `NoSuchObjectException` until the last part.
 
 It did not try an undo by a group, a full disk, the history's end or Python.
+
+## A second test, after the fixes
+
+Another model tester tried 6aaf75ba on four real nodes, and found no wrong result.
+
+Six random commits each deleted or replaced about 80 MB. They rotated unique keys, gave tags to new objects, changed declared references, an index, a set, a sum and a root, and deleted an index.
+They were undone while the leader was killed, while all nodes were killed, and by two clients at once. Each ended as it had been before, and no part left an entry or a root without its object. Taking back two or all of the parts, and undoing again, was right too. A deletion of 90,000 small members took 50 parts.
+
+- The undo of a large alternative's save or drop changed nothing, but threw an internal exception which said that a part of the alternative had been deleted.
+- In two of the six, a record that refers to the deleted index returned several parts before that index, so readers failed meanwhile. The manual allows that.
+
+An undo by a group, a full disk, the history's end and Python were not tried.

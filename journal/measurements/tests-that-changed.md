@@ -14,3 +14,20 @@ An independent model tester read each change, and said whether the test is as st
 | `LargeAlternativeTest.thePartsThatACrashLeftAreIgnored` | It lets the node rest first. Its first commit had come to be refused as overloaded, after 65 MB of edits | As strict, by reading |
 
 **A wrong guess about time.** Two fixes of lost work shifted one simulation seed of 4,000 into [a slow rerun](../README.md#fixed). That was first blamed on other changes, and a whole run of the suite was spent without them. All 4,000 seeds take three minutes on 16 cores, so run them before the suite.
+
+## With the later speed work and the features
+
+Another model tester read these.
+
+| test | change | verdict |
+|---|---|---|
+| `SlowMachinesTest.aSlowRelayOfTheFeedIsPassedOver` | It finds a relay by its messages | Stricter, since the slow node is now sure to be one |
+| `SecondSiteTest`'s long outage | It moved to `LongOutageTest`, on six mirrors, since three no longer copy at once | As strict. It has the same three checks, and also opens a shard in the outage |
+| `SecondSiteTest`'s mirror that was ahead of its site | The take-over is first refused, and then made with that node declared gone | Stricter |
+| `ChangedIndexesTest` | Its fake node is well formed | No assertion changed |
+| `PulledPagesTest.aLongReadHearsFromItsGatewayAgain` | One request after the body, in place of one `Refresh` at any time | As strict for promise 4, and it now checks when. It no longer bounds the requests before that |
+| `FullLinksAndDisksTest.theDisksAreFullOfLargeWritesOnAnySeed` | An expected failure on 200 seeds became a test of 24 | Stricter, since it must pass. A fault of one seed in twelve would still slip past it one time in eight |
+| `SixServersTest` | It takes a seed, by default the old one | Unchanged |
+| `PageReadTest` | Two cases have a third of the index cache | As strict. Otherwise the smaller indexes would all fit |
+| `SumUndoTest`'s forgotten undo, and `ImportOfManyRoots` | Expected failures became tests of a clear refusal | **The demand is weaker:** both bugs are now stated limits, and neither is fixed. The new tests are exact, and check that nothing changes |
+| `HistoryTest`'s undo that no transaction can hold | It succeeds in parts, where it was refused | As strict for the new behaviour. Its bound on fetched bytes is gone, and `SmallHeapTest` bounds the heap instead |
