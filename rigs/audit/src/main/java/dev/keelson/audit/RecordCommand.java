@@ -77,7 +77,8 @@ final class RecordCommand implements Callable<Integer> {
   @Option(
       names = "--previous",
       paramLabel = "FOLDER",
-      description = "For the scene UPGRADE: target/lib-audit in a checkout of the previous release.")
+      description =
+          "For the scene UPGRADE: target/lib-audit in a checkout of the previous release.")
   @Nullable Path previousJars;
 
   @Override

@@ -158,7 +158,8 @@ enum Scene {
   /** What follows them. */
   List<Fault> lastFaults() {
     return switch (this) {
-      case RELEASES, UPGRADE -> List.of(Fault.FINISH_UPGRADE, Fault.WIPE, Fault.FREEZE, Fault.CUT_SITE);
+      case RELEASES, UPGRADE ->
+          List.of(Fault.FINISH_UPGRADE, Fault.WIPE, Fault.FREEZE, Fault.CUT_SITE);
       default -> List.of();
     };
   }
@@ -195,7 +196,11 @@ enum Scene {
                   "versions_copied");
           case UPGRADE ->
               Stream.of(
-                  "early_finish_refused", "upgrade_finished", "old_node_refused", "ledger_checks", "stage_batches");
+                  "early_finish_refused",
+                  "upgrade_finished",
+                  "old_node_refused",
+                  "ledger_checks",
+                  "stage_batches");
           case MIRRORS -> Stream.of("switch_overs", "stage_batches", "ledger_checks");
           case RELEASES ->
               Stream.of(

@@ -74,7 +74,9 @@ final class Network {
   }
 
   boolean joinsSites(String from, String to) {
-    return Cluster.isNode(from) && Cluster.isNode(to) && abroad.contains(from) != abroad.contains(to);
+    return Cluster.isNode(from)
+        && Cluster.isNode(to)
+        && abroad.contains(from) != abroad.contains(to);
   }
 
   void setLongLink(Duration roundTrip) {
