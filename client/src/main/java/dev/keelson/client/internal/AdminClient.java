@@ -13,6 +13,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.NodeCall;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.Areas;
@@ -377,7 +378,7 @@ public final class AdminClient implements Admin {
           client.cache(),
           tx -> {
             guard.accept(tx);
-            tx.system().load(batch);
+            Writer.load(tx, batch);
             return true;
           });
     }
