@@ -32,6 +32,8 @@
     <!-- The oldest Java that applications may use. -->
     <workstation.release>21</workstation.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- More options for the tests' JVMs. -->
+    <test.jvm></test.jvm>
     <!-- Tests use the class path, as the command does. -->
     <surefire.useModulePath>false</surefire.useModulePath>
     <!-- Messages are records that carry arrays, which nothing compares or hashes. A type pattern
@@ -155,7 +157,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g "-XX:ErrorFile=${project.build.directory}/hs_err_pid%p.log"</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g ${test.jvm} "-XX:ErrorFile=${project.build.directory}/hs_err_pid%p.log"</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
