@@ -194,9 +194,9 @@ final class Homes {
     List<Heard> refuges =
         (hasFewCommits ? members() : serving())
             .stream()
-            .filter(to -> !isClosed(to.node) && !slow.isLate(to.node))
-            .filter(to -> to.micros > context.now() - PERIOD_MICROS)
-            .toList();
+                .filter(to -> !isClosed(to.node) && !slow.isLate(to.node))
+                .filter(to -> to.micros > context.now() - PERIOD_MICROS)
+                .toList();
     List<Integer> moves = new ArrayList<>();
     while (moves.size() < count && !refuges.isEmpty()) {
       Heard to = Collections.min(refuges, Comparator.comparingDouble(this::fullness));
@@ -239,8 +239,7 @@ final class Homes {
 
   /** A leader that is spared gets only the hot writers, who are few and need it soon. */
   private boolean isClosed(int node) {
-    return context.avoids(node)
-        || (slow.isClosed(node) && (!isSpared(node) || slow.isLate(node)));
+    return context.avoids(node) || (slow.isClosed(node) && (!isSpared(node) || slow.isLate(node)));
   }
 
   private boolean isSpared(int node) {
