@@ -218,18 +218,19 @@ public final class Fetcher {
           missQueries.getFirst().query().track()
               ? readAhead.companionsOf(cache, Ids.page(id), snapshot)
               : null;
+      Reply.Pages fetched;
       try {
         Exchange exchange = submitMiss(cache, snapshot, missQueries, orLater, guesses, onInstalled);
         if (outOfDate) {
           refreshOthers(cache, Ids.page(id));
         }
-        Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
+        fetched = Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
       } finally {
         if (guesses != null) {
           guesses.end();
         }
       }
-      readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
+      readAhead.onLoaded(cache, id, missQueries.getLast().query(), fetched.pages().get(missQueries.size() - 1));
       if (orLater && latest[0] == null) {
         view.advanceIfReplaced(id);
       }
