@@ -5,8 +5,9 @@ package dev.keelson.client.internal.ahead;
  * back, and earns what a wait is worth. A source in debt goes on guessing, but its guesses are only
  * noted and not fetched. So it is judged for free, and comes back once it would pay.
  *
- * <p>While answers queue, bytes are what is short. Only a source whose guesses are nearly all read
- * goes on then, whatever it has saved.
+ * <p>While answers queue, a source of pages goes on only if its guesses are nearly all read,
+ * whatever it has saved. Single objects go on, since missing them one by one would lengthen the
+ * queue.
  */
 final class Source {
 
@@ -86,7 +87,8 @@ final class Source {
   }
 
   boolean canPay() {
-    return credit + advance() > 0 && (readShare >= SURE_SHARE || !distance.isQueueing());
+    return credit + advance() > 0
+        && (size == Size.OBJECTS || readShare >= SURE_SHARE || !distance.isQueueing());
   }
 
   void charge() {

@@ -618,6 +618,7 @@ public final class Fetches {
       if (!guess
           && (queries.size() == 1 || (isInUse && !queries.isEmpty()))
           && queries.getFirst().wantsWholePage()
+          && !images.getFirst().busy() // A copy would be stale before it is read.
           && images.getFirst().versions().size() >= TRENDING_OBJECTS) {
         trends.onMiss(session, images.getFirst().page(), sessions.all().size(), context.now());
       }
