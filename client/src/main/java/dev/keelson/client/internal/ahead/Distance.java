@@ -8,10 +8,10 @@ final class Distance {
   private static final int FIRST_SAMPLES = 4;
 
   /**
-   * What a wait is worth nearby. Its request costs a full network about as much as these bytes. See
+   * What a wait is worth nearby. Its request alone costs a full network as much as 18 KB. See
    * journal/decisions/the-price-of-a-guess.md.
    */
-  private static final int NEAR_WAIT_BYTES = 20 << 10;
+  private static final int NEAR_WAIT_BYTES = 24 << 10;
 
   /** Beyond this round trip, each step of distance makes a wait worth so many more bytes. */
   private static final long NEAR_NANOS = 6_000_000;

@@ -36,6 +36,9 @@ final class Source {
   /** What a guess costs beside its values, in bytes: reading, tracking and forgetting it. */
   private static final int OVERHEAD_BYTES = 2500;
 
+  /** A new page also takes the room of another, and is sent its changes. */
+  private static final int PAGE_OVERHEAD_BYTES = 9 << 10;
+
   private static final double CHANGED_SHARE = 0.25;
 
   private static final int SOON_TRANSACTIONS = 8;
@@ -106,12 +109,11 @@ final class Source {
   }
 
   private double bytes() {
-    return OVERHEAD_BYTES
-        + switch (size) {
-          case PAGE -> distance.pageBytes();
-          case CHANGES -> distance.pageBytes() * CHANGED_SHARE;
-          case OBJECTS -> 0;
-        };
+    return switch (size) {
+      case PAGE -> PAGE_OVERHEAD_BYTES + distance.pageBytes();
+      case CHANGES -> OVERHEAD_BYTES + distance.pageBytes() * CHANGED_SHARE;
+      case OBJECTS -> OVERHEAD_BYTES;
+    };
   }
 
   private int advance() {
