@@ -11,7 +11,7 @@ final class Distance {
    * What a wait is worth nearby. Its request alone costs a full network as much as 18 KB. See
    * journal/decisions/the-price-of-a-guess.md.
    */
-  private static final int NEAR_WAIT_BYTES = 24 << 10;
+  private static final int NEAR_WAIT_BYTES = 28 << 10;
 
   /** Beyond this round trip, each step of distance makes a wait worth so many more bytes. */
   private static final long NEAR_NANOS = 6_000_000;
