@@ -10,7 +10,7 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.Client;
-import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
@@ -156,7 +156,7 @@ final class PageLoader {
           bytes += writes.getLast().value().length;
         }
       }
-      insist(database, db -> db.write(tx -> ((Tx) tx).system().load(writes)));
+      insist(database, db -> db.write(tx -> Writer.load(tx, writes)));
     }
     int loaded = loadedRuns.incrementAndGet();
     if (runs.length >= 10 * REPORTS && loaded % (runs.length / REPORTS) == 0) {
