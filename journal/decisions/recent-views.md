@@ -40,7 +40,7 @@ Three nodes and the clients shared four cores of a busy machine, with a proxy th
 | A step of a drag | 251 / 258 | 2.9 / 11.6 | 250 / 253 | 2.7 / 7.9 |
 | Python, by a key | 251 / 505 | 5.3 / 15.4 | 250 / 256 | 4.6 / 9.8 |
 
-One of the 3,700 recent calls waited for the cluster, a step of the drag on the large ship. Recent redraws made 1.6 to 1.9 requests a second, where `read` made 6 for two frames. Both received about 9 kB a second.
+One of the 3,487 recent calls waited for the cluster, a step of the drag on the large ship. Recent redraws made 1.6 to 1.9 requests a second, where `read` made 6 for two frames. Both received about 9 kB a second.
 
 ## What went wrong
 

@@ -47,6 +47,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   private @Nullable AreaChoice areas;
   private NodeStatus.@Nullable Releases releases;
   String message = "";
+  List<String> editNames = List.of();
   private boolean over;
 
   /**
@@ -304,8 +305,9 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   }
 
   /** Like {@link #setMessage} for the joined messages of a session, which may be longer. */
-  public void setJoinedMessage(String text) {
+  public void describeSave(String text, List<String> edits) {
     message = text;
+    editNames = edits;
   }
 
   @Override
