@@ -56,7 +56,9 @@ final class Runs {
   Runs(Distance distance) {
     this.distance = distance;
     directions =
-        Stream.of(1, -1).map(step -> new Direction(step, newSources(LONG_RUN), newSources(1))).toList();
+        Stream.of(1, -1)
+            .map(step -> new Direction(step, newSources(LONG_RUN), newSources(1)))
+            .toList();
   }
 
   /** Starts a run in each direction from a page that a reader had to wait for. */
@@ -84,7 +86,9 @@ final class Runs {
   }
 
   private List<Source> newSources(int count) {
-    return IntStream.rangeClosed(1, count).mapToObj(place -> new Source(distance, place < count ? Horizon.SOON : Horizon.EVER)).toList();
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(place -> new Source(distance, place < count ? Horizon.SOON : Horizon.EVER))
+        .toList();
   }
 
   private static void extend(Batch batch, Run run, long from) {

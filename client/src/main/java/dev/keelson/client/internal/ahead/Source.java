@@ -43,13 +43,18 @@ final class Source {
 
   private static final int SOON_TRANSACTIONS = 8;
 
-  /** In guesses, and again for each step of distance. It bounds what is wasted when a source stops paying. */
+  /**
+   * In guesses, and again for each step of distance. It bounds what is wasted when a source stops
+   * paying.
+   */
   private static final int MAX_SAVINGS = 128;
 
   /** It takes several good guesses to get out of debt, so that luck does not. */
   private static final int MAX_DEBT = 16;
 
-  /** Far from the cluster, a source may guess this much for each step of distance before it earns. */
+  /**
+   * Far from the cluster, a source may guess this much for each step of distance before it earns.
+   */
   private static final int ADVANCE = 20;
 
   /** The share of its guesses that must be read for it to go on while answers queue. */
