@@ -238,7 +238,7 @@ class ReadAheadTest extends ScriptedTest {
     for (int run = 0; run < runs; run++) {
       before = run == runs / 2 ? cluster.seen(Request.Fetch.class).size() : before;
       long first = spaced(run);
-      long end = first + (1 + run % 2) * Ids.SLOTS;
+      long end = first + (1L + run % 2) * Ids.SLOTS;
       db.read(view -> LongStream.range(first, end).mapToObj(view::get).toList());
     }
     assertThat(

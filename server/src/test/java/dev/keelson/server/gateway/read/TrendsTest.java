@@ -28,7 +28,7 @@ class TrendsTest {
   @Test
   void theNewsSaysHowLongOneSessionWouldTakeToComeByThePage() {
     for (int i = 0; i < 3; i++) {
-      trends.onMiss(TestSessions.unheard(i + 1), PAGE, 20, i * 500_000);
+      trends.onMiss(TestSessions.unheard(i + 1), PAGE, 20, i * 500_000L);
     }
     assertThat(requireNonNull(trends.takeNews(listener, 1_000_000)).gapMillis())
         .containsExactly(20 * 500);
