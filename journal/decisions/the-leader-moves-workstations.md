@@ -1,6 +1,6 @@
 # The leader moves workstations off a slow gateway
 
-**This holds.**
+**This holds.** Its timed closures [were replaced](#closures-stranded-nodes-that-had-recovered).
 
 ## Problem
 
@@ -12,7 +12,8 @@ Each gateway measures what a read waits there: for the thread, for admission, an
 
 - A node is slow if three reports in a row pass 1.5 times the median, plus 1 ms. The cause does not matter, so a node that only has too many workstations is treated alike.
 - After each such report, the leader names a destination for a quarter of its sessions. Active workstations go, and the writers of hot objects go last.
-- The node gets no referrals for 16 s, and for twice as long after each relapse. A leader takes the hot writers again as soon as it is quick.
+- The node gets no referrals until one report is within 0.25 ms of the median. If it has no readers, its thread's lag is compared instead. A leader takes the hot writers again as soon as it is not late.
+- Under about 4,000 commits a second, the leader takes some of those that leave: up to two thirds of what others take.
 - No node takes more than it would if a fifth of the nodes were lost, and none that is late itself takes any.
 - A node with 1.5 times the mean number of sessions gets no referrals either.
 - Nobody is moved while the median is over 100 ms, for 3 s after any node has limited updates, with under eight sessions a node, or in the first 30 s of the leader's process.
@@ -34,7 +35,34 @@ Simulated, with [this rig](../measurements/gateway-rig.diff): six nodes and 300 
 | Two thirds, another seed | After | 36 | 1,141 | 908 | 43 | 44 |
 | A quarter, round trips of 0.2 ms | With referrals in place of `Leave` | 3.1 | 12 | 4.8 | 3.5 | 3.4 |
 
-The worst wait of the second and third rows was 2.9 s. Real nodes on one machine never fell behind, even before, so **no real run shows this gain.**
+The worst wait of the second and third rows was 2.9 s. Real nodes on one machine never fell behind, even before. On robbed separate servers [moves cut the p99](../measurements/where-the-time-goes.md#against-060-at-the-same-time) by 10 to 70%.
+
+## Closures stranded nodes that had recovered
+
+At first a slow node was closed for 16 s, and for twice as long after each relapse. But hosts rob one server after another. [On six real ones](../measurements/where-the-time-goes.md#six-servers-19-million-objects) two stayed closed, one of them the quickest of all, while three others filled their networks.
+
+The same rig shows it, with [theft that wanders](../measurements/wandering-theft.diff): two followers lose a third of their time, and others every 15 s, for 90 s. Five gateways are at 62% of their capacity. In the steady case one follower is robbed for good, and the first 5 s are left out.
+Each cell has the reads' p50/p99 in ms, for two seeds. Healthy, they are 15/35.
+
+    java -Dtrial=true … dev.keelson.simulation.world.Go fault=wander robbed=2 secs=90 rate=5000 gw=330 oneway=1500 settle=28 warm=5 step=5 burst=15 seed=1    # or fault=steal secs=45 from=5
+
+| rule | wandering | the plan's p99 there | steady |
+|---|---|---|---|
+| No moves | 27/9,047, 22/21,045 | 290, 294 | |
+| Closures of 16 to 256 s | 51/19,373, 44/12,146 | 351, 359 | 17/52, 17/53 |
+| For 16 s, open only after three reports at or under the median | 24/2,683, 25/2,081 | 321, 319 | 17/94 |
+| The same, after one such report | 23/1,179, 23/1,365 | 284, 375 | 17/94, 17/55 |
+| **Closed until one such report, with no timer** | 23/1,340, 23/1,120 | 325, 301 | 17/40, 17/42 |
+| **That, and the leader stands in for two thirds of a share** | 19/980, 19/917 | 362, 289 | 16/34, 15/34 |
+| The third row, and the leader stands in for a whole share | 19/856, 19/1,022 | 870, 1,019 | |
+| The third row, and the leader always serves a whole share | 18/835, 19/809 | 278, 1,202 | |
+
+So under wandering theft the old rule was no better than no moves, and its median was twice as long. The rows in bold are the product's two steps. [The others](ways-to-reopen-a-gateway.diff) were switches.
+At first a report had to be at or under the median. Among three nodes a sound one then never reopened, as `ChoiceOfGatewayTest` found. A margin of 0.25 ms cured that, and gave 19/1,081 and 19/887 under wandering theft, and the same steady figures. With 1 ms those were 15/40 and 15/37.
+Any timer reopens a node that is still robbed, which the steady case pays for.
+
+**The leader's idle network stays idle while all is well.** With a whole share the hot writers wait behind its workstations. At 10,000 a second, which overloads all gateways, the plan got 10 changes a second with the leader serving, and 50 without.
+Under heavy writes it does not stand in either. That guard is by reasoning: in `peak-b` its network is over 70% busy without workstations.
 
 ## What failed
 
