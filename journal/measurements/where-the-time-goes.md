@@ -88,3 +88,7 @@ There were six servers and ten machines for the workstations, with a bare round 
 - **The method has a blind spot.** The three share each tunnel, so a crowded gateway of one cluster slows all. That moves crowd gateways shows only in the first table.
 - **A robbed leader starves the plan in all three,** in the second slot. It stayed the leader.
 - Three small clusters use the tunnels as much as one of twice their load: 60 to 70% at 18,000 a second in all.
+
+## After the speed changes
+
+**The question.** What do the changes since `27213603` do to that table, and how does the result compare with 0.6.0? That needs two clusters like the first, one for `drift` and one for the peaks, and their servers together for twelve.
