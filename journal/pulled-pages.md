@@ -1,5 +1,7 @@
 # Pulled pages, shared pages and compression
 
+A read no longer asks for its read index at a pulled page: see [the price of a guess](decisions/the-price-of-a-guess.md#a-pulled-page-is-an-ordinary-miss).
+
 ## The problem
 
 At Keelworks' rate of edits, a workstation in `swarm` received 2.5 to 2.9 times the bytes that it needed, and waited for two fetches a transaction. Counters in a trial client, which already pulled, showed three causes.
