@@ -55,7 +55,6 @@ final class ReadIndex {
   private long usualProbeMicros;
 
   private long startingUntilMicros;
-  private int inFlight;
 
   ReadIndex(
       AgentContext context, CoreLink core, LedgerView feed, Sessions sessions, Ticker ticker) {
@@ -65,11 +64,6 @@ final class ReadIndex {
     this.feed = feed;
     this.sessions = sessions;
     this.startingUntilMicros = context.now() + STARTING_MICROS;
-  }
-
-  /** The read indexes that open sessions are waiting for. */
-  int inFlight() {
-    return inFlight;
   }
 
   /** Notes that a call has been dispatched. */
@@ -84,19 +78,17 @@ final class ReadIndex {
    * asked for since. Under load there is one, which saves it a round trip to the leader.
    *
    * @param afterCall as in {@link Request.Sync}
+   * @return false if the task will never run, since the session has been closed instead
    */
-  void whenPresent(Session session, long afterCall, Runnable task) {
+  boolean whenPresent(Session session, long afterCall, Runnable task) {
     if (isStalled(context.now()) && (session.open || session.callsInFlight == 1)) {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
+      return false;
     } else if (session.open) {
-      inFlight++;
       core.whenPresent(
           session.recentCalls.firstTicketAfter(afterCall, core.nextTicket()),
-          () -> {
-            inFlight--;
-            task.run();
-          });
+task);
     } else {
       opening.add(session);
       core.whenPresent(
@@ -105,6 +97,7 @@ final class ReadIndex {
             task.run();
           });
     }
+    return true;
   }
 
   /**
