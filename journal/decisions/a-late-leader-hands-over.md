@@ -10,7 +10,7 @@ A node is named for a lack of CPU once its timers run 20 ms late, and this one's
 ## The rule
 
 Each node has a thread that sleeps for 10 ms at a time, and reports how late it wakes on average. A leader hands over once that has been more than three times its peers' median and 0.75 ms, for a second.
-It chooses a voter that is not late too, and keeps its workstations. A node that has handed over needs four times as much evidence the next time.
+It chooses a voter among its four peers that is not late too, and keeps its workstations. A node that has handed over needs four times as much evidence the next time.
 
 | instead of | why not |
 |---|---|
@@ -38,4 +38,9 @@ Three alternating runs on a 32-core virtual machine, with the lower median. Each
 All p99s now stay within twice the healthy ones. The reads' come closest, since the robbed node keeps some workstations.
 
 The hand-over itself costs the plan's writers a move. At a round trip of 5 ms, where their queue drains slowly, the worst simulated wait was 0.8 s.
-The rule has not run on separate machines, and waits for `upgrade finish`.
+The rule waits for `upgrade finish`.
+
+## On separate machines
+
+Among 238 nodes the leader handed over four times in nine minutes, when it was 1.3 to 3.3 ms late. It then chose any voter that was not known to be late. One was just as robbed, and the plan fell to 32 changes a second.
+So it now needs a voter that it has measured. **Above twelve nodes its peers are gateways, which do not vote, so a late leader seldom hands over there.**

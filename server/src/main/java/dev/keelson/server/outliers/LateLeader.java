@@ -21,9 +21,9 @@ final class LateLeader {
   private long handoverMicros = Long.MIN_VALUE;
   private int handovers;
 
-  /** Whether a node with that delay would lead much better. A delay of 0 is unknown. */
+  /** Whether a node with that delay is known to lead much better. A delay of 0 is unknown. */
   static boolean isMuchLater(long ownMicros, long otherMicros) {
-    return ownMicros > FACTOR * otherMicros + MARGIN_MICROS;
+    return otherMicros > 0 && ownMicros > FACTOR * otherMicros + MARGIN_MICROS;
   }
 
   /**
