@@ -24,7 +24,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Test;
 /** A subcontractor's tools work on its own ship, and on nothing else. */
 class AreasTest extends RestoreFixture {
   record Part(String tag) {}
+
+  record Remark(List<Ref<Part>> about) {}
 
   record Ship(String name, Table<Part> parts, RefSet<Part> loose, Sum weight) {}
 
@@ -86,6 +90,20 @@ class AreasTest extends RestoreFixture {
     assertThat(cold.<Long>read(view -> ferry(view).weight().get(view))).isEqualTo(10);
     keelson("check", cluster.at()).succeeds();
     keelson("check", as(bob)).succeeds();
+  }
+
+  @Test
+  void recentViewMovesOnPastAReferenceThatLeavesItsAreas() {
+    Ref<Part> note = firm.update(tx -> tx.create(new Part("classified")));
+    Keelson yard = open(bob);
+    Ref<Remark> remark = yard.update(tx -> tx.create(new Remark(List.of())));
+    BooleanSupplier showsNote =
+        () -> !yard.readRecent(Duration.ofDays(1), view -> view.get(remark)).about().isEmpty();
+    assertThat(showsNote.getAsBoolean()).isFalse();
+
+    firm.write(tx -> tx.put(remark, new Remark(List.of(note))));
+
+    assertThat(Waiting.until(Clusters.PATIENCE, showsNote)).isTrue();
   }
 
   @Test

@@ -6,7 +6,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.table.IndexBuilder;
-import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -175,7 +175,7 @@ final class Loader {
     connection.write(
         tx -> {
           journal.checkToken(tx);
-          ((Tx) tx).system().load(writes);
+          Writer.load(tx, writes);
         });
     return writes.isEmpty() ? 0 : writes.getFirst().id();
   }
@@ -196,7 +196,7 @@ final class Loader {
     List<Write> batch = new ArrayList<>();
     Runnable flush =
         () -> {
-          journal.change(tx -> ((Tx) tx).system().load(batch));
+          journal.change(tx -> Writer.load(tx, batch));
           batch.clear();
           reporter.report(() -> "Sorting sets");
         };

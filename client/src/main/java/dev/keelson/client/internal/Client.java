@@ -42,6 +42,7 @@ import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.UpdateAttempt;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OfflineView;
@@ -57,7 +58,6 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Write;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -234,7 +234,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     bodies.checkOutside("begin");
     return inOneHistory(
         cache -> {
-          Tx tx = new Tx(transactions, cache, runner.readIndexToBegin(cache), Tx.Start.FRESH, true);
+          Tx tx =
+              new Tx(
+                  transactions,
+                  cache,
+                  runner.readIndexToBegin(cache),
+                  UpdateAttempt.Start.FRESH,
+                  true);
           tx.awaitPicturesFrom(refiller);
           return tx;
         });
@@ -500,11 +506,6 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   public Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged) {
     bodies.checkOutside("follow");
     return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
-  }
-
-  @Override
-  public void load(Transaction tx, List<Write> writes) {
-    ((Tx) tx).system().load(writes);
   }
 
   @Override

@@ -117,7 +117,7 @@ task);
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
       lostAtProbeMicros = ticker.lostMicros();
-      boolean unloaded = sessions.all().stream().noneMatch(session -> session.open);
+      boolean unloaded = sessions.openCount() == 0;
       core.whenPresent(() -> onProbed(unloaded));
     }
   }

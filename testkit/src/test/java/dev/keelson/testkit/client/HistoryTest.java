@@ -132,7 +132,14 @@ class HistoryTest {
     assertThat(commit)
         .isEqualTo(
             new Commit(
-                number, commit.time(), "ann", "Reroute 管 \"7\"\n", List.of(id), List.of(), true));
+                number,
+                commit.time(),
+                "ann",
+                "Reroute 管 \"7\"\n",
+                List.of(id),
+                List.of(),
+                true,
+                List.of()));
     assertThat(history.commit(created).message()).isEmpty();
   }
 
@@ -259,14 +266,15 @@ class HistoryTest {
   }
 
   @Test
-  void anUndoThatNoTransactionCanHoldIsRefusedBeforeAllIsFetched() {
+  void anUndoThatNoTransactionCanHoldTakesSeveral() {
     long[] meshes =
         LongStream.range(0, 96).map(_ -> ANN.update(tx -> tx.create(new byte[1 << 20]))).toArray();
     long deletion = ANN.write(tx -> LongStream.of(meshes).forEach(tx::delete));
     try (Database small = Database.connect(CLUSTER.options().withCacheBytes(16 << 20))) {
-      assertThatThrownBy(() -> small.history().undo(deletion))
-          .isInstanceOf(LimitExceededException.class);
-      assertThat(small.stats().bytesReceived()).isLessThan(80L << 20);
+      assertThat(small.history().undo(deletion)).isGreaterThan(deletion + 1);
+    }
+    for (long mesh : meshes) {
+      assertThat(BOB.<byte[]>read(view -> view.get(mesh))).hasSize(1 << 20);
     }
   }
 

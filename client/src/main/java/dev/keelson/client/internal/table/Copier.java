@@ -18,6 +18,7 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.table.CopyJournal.State;
 import dev.keelson.client.internal.txn.AreaChoice;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
@@ -59,9 +60,6 @@ public final class Copier {
   public interface Loader {
     /** Takes a run of unused pages for so many bytes, and returns the first. */
     long allocate(int pages, long bytes);
-
-    /** Writes objects that need not exist, without upkeep. */
-    void load(Transaction tx, List<Write> writes);
   }
 
   private static final int PAGES_A_RUN = 256;
@@ -241,7 +239,7 @@ public final class Copier {
               long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
-              loader.load(
+              Writer.load(
                   tx,
                   runs.stream()
                       .map(run -> new Write(run.guard(), Write.Kind.BLIND, new byte[0]))
@@ -286,7 +284,7 @@ public final class Copier {
       writes.add(new Write(copyOf(id), Write.Kind.BLIND, valueOfCopy(id)));
       bytes += writes.getLast().value().length;
       if (bytes >= 2L * BYTES_A_COMMIT || id == ids[ids.length - 1]) {
-        step(tx -> loader.load(tx, writes));
+        step(tx -> Writer.load(tx, writes));
         writes.clear();
         bytes = 0;
       }

@@ -175,7 +175,8 @@ public final class Fetcher {
   Found load(OnlineView view, long id, boolean withValue, Consumer<Page> onArrival) {
     Cache cache = view.cache;
     cache.unloaded.load(Ids.page(id));
-    boolean waited = readAhead.onMiss(cache, id, view.trail, view.readSet());
+    boolean mayGuess = view.guessesOnMiss();
+    boolean waited = mayGuess && readAhead.onMiss(cache, id, view.trail, view.readSet());
     if (waited) {
       session.counters.onFetchWaits(1);
       view.advanceIfReplaced(id);
@@ -229,7 +230,9 @@ public final class Fetcher {
           guesses.end();
         }
       }
-      readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
+      if (mayGuess) {
+        readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
+      }
       if (orLater && latest[0] == null) {
         view.advanceIfReplaced(id);
       }
@@ -239,6 +242,7 @@ public final class Fetcher {
   /**
    * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
+   * @param isSparse whether the rest of their pages is known to be of no use
    * @param onArrival is given each page as it arrives, under the client's lock
    * @param largeValues tells how many of the large values that are left may come now. With 0 it
    *     ends
@@ -248,6 +252,7 @@ public final class Fetcher {
       Cache cache,
       long snapshot,
       PageMasks wanted,
+      boolean isSparse,
       Consumer<Page> onArrival,
       IntUnaryOperator largeValues,
       Supplier<Deadline> deadlines) {
@@ -270,7 +275,7 @@ public final class Fetcher {
               readAhead.onPrefetch(wanted.page(i));
             }
           }
-          missQueries.addAll(MissQueries.forObjects(cache, snapshot, missed));
+          missQueries.addAll(MissQueries.forObjects(cache, snapshot, missed, isSparse));
         });
     if (missed.pageCount() == 0) {
       return missed;
