@@ -1,7 +1,8 @@
 package dev.keelson.server.gateway;
 
 /**
- * What a gateway makes a read-only transaction wait: for the thread, as a tick does, then for a read index, and then in the window. The core adds these up over its gateways.
+ * What a gateway makes a read-only transaction wait: for the thread, as a tick does, then to be
+ * admitted, and then for a read index. The core adds these up over its gateways.
  */
 public record Delays(Waits thread, Waits admission, Waits readIndex) {
   public static final Delays NONE = new Delays(Waits.NONE, Waits.NONE, Waits.NONE);

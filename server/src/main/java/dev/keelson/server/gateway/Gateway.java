@@ -12,9 +12,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.commit.Admission;
 import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.gateway.commit.CommitRoute;
-import dev.keelson.server.gateway.commit.CommitWindow;
 import dev.keelson.server.gateway.commit.Commits;
 import dev.keelson.server.gateway.read.Fetches;
 import dev.keelson.server.gateway.read.LogReads;
@@ -71,7 +71,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Writers writers;
   private final Affinity affinity;
   private final Evacuation evacuation;
-  private final CommitWindow window;
+  private final Admission admission;
   private final Commits commits;
   private final DeltaWrites deltaWrites;
   private final ReadIndex readIndex;
@@ -116,14 +116,13 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.affinity = new Affinity(context, core, feed, writers::all);
     this.evacuation =
         new Evacuation(context, sessions, session -> affinity.refugesFor(writers.of(session)));
-    this.window = new CommitWindow(context);
+    this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
             context,
             core,
             feed,
             affinity,
-            window,
             new CommitRoute(
                 context, feed, hot::isHot, this::sharedBusyRate, affinity::hasWorkstations));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
@@ -159,8 +158,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         AgentContext.check(
             number <= feed.ledger().commitNumber(),
             "a read index follows the commits that it covers (I3)");
-        window.onRoundTrip(core.onPresent(ticket));
-        window.onLag(Math.max(lagMicros, ticker.lagMicros()));
+        commits.onRoundTrip(core.onPresent(ticket));
+        commits.onLag(Math.max(lagMicros, ticker.lagMicros()));
+        admission.onLag(Math.max(lagMicros, ticker.lagMicros()));
       }
       case ToGateway.Received(int from, PeerMessage received) -> onMessage(from, received);
       case ToGateway.Advice advice -> {
@@ -233,6 +233,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     core.runWaiters();
     commits.step();
 
+    admission.step();
     sessions.step();
     fetches.step();
     values.step();
@@ -251,7 +252,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         sessions.all().size(),
         affinity.loads(),
         delays,
-        window.hasLatelyHeldWriters(),
+        commits.wereLatelyLimited(),
         gauges(),
         commits.takeConflicts(),
         commits.areHeldBack(),
@@ -309,6 +310,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     commits.sendWithBatches(node, message);
   }
 
+  private int inFlight() {
+    return commits.inFlight() + readIndex.inFlight();
+  }
+
   private void tick() {
     threadWaits = threadWaits.plusOneOf(ticker.lastWaitMicros());
     reader.tick();
@@ -319,7 +324,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     forwarder.tick();
     claimListings.tick();
     commits.tick();
-    readIndex.tick(now, window.wantsLag());
+    admission.tick();
+    readIndex.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
       sessions.expireSilent();
       writers.forgetClosed();
@@ -343,7 +349,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         Gauge.INTEREST_BYTES.of(sessions.interest().bytes()),
         Gauge.VALUE_CACHE_BYTES.of(values.bytes() + fetches.sharedBytes()),
         Gauge.COMMITS_IN_FLIGHT.of(commits.inFlight()),
-        Gauge.UPDATE_LIMIT.of(window.limit()));
+        Gauge.UPDATE_LIMIT.of(commits.windowLimit()));
   }
 
   private void takeUp(Session session, Call call) {
@@ -487,7 +493,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Follow _ when session.open -> siteFeeds.follow(session, call);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe(session));
-      case Request.Sync sync when session.open -> sync(session, call, sync);
+      case Request.Sync sync when session.open -> admit(session, call, sync);
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Pin pin when session.open -> {
@@ -623,27 +629,29 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     sessions.answer(session, call, new Reply.Refreshed(values.newerThan(request.wanted())));
   }
 
+  private void admit(Session session, long call, Request.Sync request) {
+    long arrivedMicros = context.now();
+    admission.admit(
+        writers.of(session),
+        call,
+        () -> {
+          admissionWaits = admissionWaits.plusOneOf(context.now() - arrivedMicros);
+          sync(session, call, request);
+        });
+  }
+
   private void sync(Session session, long call, Request.Sync request) {
-    CommitWindow.Place place = window.enterRead(writers.of(session));
-    boolean isAwaited = readIndex.whenPresent(
+    long arrivedMicros = context.now();
+    readIndex.whenPresent(
         session,
         request.afterCall(),
         () -> {
-          long presentMicros = context.now();
-          long micros = presentMicros - place.arrivedMicros();
           context.count(Counter.SYNCS);
+          long micros = context.now() - arrivedMicros;
           context.count(Counter.SYNC_MICROS, micros);
           context.time(Latency.SYNC, micros);
-          window.leave(place, true, () -> answerSync(session, call, request, presentMicros));
+          sessions.answer(session, call, new Reply.Synced(values.newerThan(request.wanted())));
         });
-    if (!isAwaited) {
-      window.leave(place, false, () -> {});
-    }
-  }
-
-  private void answerSync(Session session, long call, Request.Sync request, long presentMicros) {
-    admissionWaits = admissionWaits.plusOneOf(context.now() - presentMicros);
-    sessions.answer(session, call, new Reply.Synced(values.newerThan(request.wanted())));
   }
 
   private void watch(Session session, long call, ObjectSet objects) {

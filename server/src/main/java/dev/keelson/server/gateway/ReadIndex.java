@@ -55,6 +55,7 @@ final class ReadIndex {
   private long usualProbeMicros;
 
   private long startingUntilMicros;
+  private int inFlight;
 
   ReadIndex(
       AgentContext context, CoreLink core, LedgerView feed, Sessions sessions, Ticker ticker) {
@@ -64,6 +65,11 @@ final class ReadIndex {
     this.feed = feed;
     this.sessions = sessions;
     this.startingUntilMicros = context.now() + STARTING_MICROS;
+  }
+
+  /** The read indexes that open sessions are waiting for. */
+  int inFlight() {
+    return inFlight;
   }
 
   /** Notes that a call has been dispatched. */
@@ -78,17 +84,19 @@ final class ReadIndex {
    * asked for since. Under load there is one, which saves it a round trip to the leader.
    *
    * @param afterCall as in {@link Request.Sync}
-   * @return false if the task will never run, since the session has been closed instead
    */
-  boolean whenPresent(Session session, long afterCall, Runnable task) {
+  void whenPresent(Session session, long afterCall, Runnable task) {
     if (isStalled(context.now()) && (session.open || session.callsInFlight == 1)) {
       context.count(Counter.SESSIONS_DROPPED);
       sessions.close(session);
-      return false;
     } else if (session.open) {
+      inFlight++;
       core.whenPresent(
           session.recentCalls.firstTicketAfter(afterCall, core.nextTicket()),
-task);
+          () -> {
+            inFlight--;
+            task.run();
+          });
     } else {
       opening.add(session);
       core.whenPresent(
@@ -97,7 +105,6 @@ task);
             task.run();
           });
     }
-    return true;
   }
 
   /**

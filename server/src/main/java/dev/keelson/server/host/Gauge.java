@@ -19,7 +19,7 @@ public enum Gauge implements Metric {
   VALUE_CACHE_BYTES("Bytes of recent values and other nodes' pages that the gateways cache."),
   COMMITS_IN_FLIGHT("Commits that this node's gateways have begun and not yet answered."),
   UPDATE_LIMIT(
-      "Commits and read indexes in flight past which this node's gateways hold answers back, under overload."),
+      "Commits in flight past which this node's gateways hold answers back, under overload."),
   STAGED_BYTES("Bytes of writes that this node's replicas hold until their commits are decided."),
   WRITES_THROTTLED_PERCENT(
       "Percent of the last ten seconds for which this node slowed writers down."),

@@ -51,10 +51,16 @@ public final class GatewayLimits {
   /** Bounds that, since one decision may have waited out an outage. */
   public static final long LONGEST_STAGE_LIFE_MILLIS = 120_000;
 
-  /** Threads that lag by more than this are full. Longer steps would save no more wake-ups. */
+  /**
+   * Events that wait this long for a thread mean overload. Holding updates back costs each a
+   * request, so a cluster that is only nearly full is left alone.
+   */
+  public static final long OVERLOAD_LAG_MICROS = 6_000;
+
+  /** The lag that admission then aims at. Longer steps would save no more wake-ups. */
   public static final long TARGET_LAG_MICROS = 2_000;
 
-  /** The longest that the answer to a commit or a read index is held back. */
+  /** The longest that a commit's answer is held back. */
   public static final long MAX_HOLD_MICROS = 500_000;
 
   /**
@@ -65,6 +71,9 @@ public final class GatewayLimits {
 
   /** The same where the cluster has kept up its usual rate, so that a fail-over is ruled out. */
   public static final long BURST_MICROS = 2_000_000;
+
+  /** A read that has waited this long to be let in is refused, and its client backs off. */
+  public static final long MAX_ADMISSION_WAIT_MICROS = 1_000_000;
 
   /**
    * A gateway that cannot reach a majority for this long closes its sessions, so that their

@@ -17,7 +17,7 @@ public enum Counter implements Metric {
   STAGED_CONFLICTS("Commits that lost a conflict after their writes had been staged."),
   REFUSALS("Calls of clients that were answered with a refusal."),
   UPDATES_DEFERRED(
-      "Answers to reads and commits that were held back because the gateway was crowded."),
+      "Reads, and answers to commits, that were held back because the gateway was crowded."),
   COMMITS_RESOLVED("Commits whose outcome the gateway had to find out, for lack of an answer."),
   FETCHES("Calls in which clients fetched objects."),
   PAGES_FROM_MEMORY("Pages of fetches that were answered from the gateway's memory."),

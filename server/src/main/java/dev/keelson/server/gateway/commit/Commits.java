@@ -24,7 +24,7 @@ public final class Commits {
   private int tickedLeader;
 
   public Commits(
-      AgentContext context, LogView log, LedgerView feed, Affinity affinity, CommitWindow window, CommitRoute route) {
+      AgentContext context, LogView log, LedgerView feed, Affinity affinity, CommitRoute route) {
 
     this.context = context;
     this.log = log;
@@ -36,7 +36,7 @@ public final class Commits {
             feed,
             table,
             new Intents(),
-            window,
+            new CommitWindow(context),
             route,
             new Stager(context),
             new BulkStager(context, feed, patience),
@@ -48,6 +48,22 @@ public final class Commits {
   /** The size of the values of the commits in flight. */
   public long bytesInFlight() {
     return table.bytes();
+  }
+
+  public int windowLimit() {
+    return path.window().limit();
+  }
+
+  public boolean wereLatelyLimited() {
+    return path.window().hasLatelyHeld();
+  }
+
+  public void onLag(long micros) {
+    path.window().onLag(micros);
+  }
+
+  public void onRoundTrip(long micros) {
+    path.window().onRoundTrip(micros);
   }
 
   public int inFlight() {

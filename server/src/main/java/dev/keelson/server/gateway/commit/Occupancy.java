@@ -4,7 +4,7 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Period;
 
 /**
- * How many of a gateway's writers, or of all its active workstations, wait for an answer. Once nearly all are, they have
+ * How many of a gateway's writers are waiting for a commit's answer. Once nearly all are, they have
  * backlogs. Commits need not look very slow then, since each client runs only a few at once.
  */
 final class Occupancy {

@@ -8,13 +8,10 @@ import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,10 +27,6 @@ class CommitWindowTest {
       new PriorityQueue<>(Comparator.comparingLong(Flight::endMicros));
   private final List<Writer> answered = new ArrayList<>();
   private final List<Reply> news = new ArrayList<>();
-
-  /** The sessions that ask for read indexes instead. */
-  private final Set<Writer> reading = new LinkedHashSet<>();
-
   private int thinkMillis;
   private long commitNumber;
 
@@ -89,20 +82,6 @@ class CommitWindowTest {
       run(10, _ -> 60_000);
     }
     assertThat(news).isEmpty();
-  }
-
-  @Test
-  void aFloodOfReadsIsDrainedAtFullRateAndMakesNoWriterRefuse() {
-    IntToLongFunction tenThousandASecond = count -> Math.max(10_000, 100L * count);
-    addWriters(10);
-    run(1000, tenThousandASecond);
-    Stream.generate(() -> new RecordingWriter(news)).limit(990).forEach(reading::add);
-    answered.addAll(reading);
-    run(3000, tenThousandASecond);
-
-    assertThat(run(3000, tenThousandASecond)).isGreaterThan(28_500);
-    assertThat(flights).hasSizeLessThan(400);
-    assertThat(news).isNotEmpty().noneMatch(CommitWindowTest::refuses);
   }
 
   @Test
@@ -173,8 +152,7 @@ class CommitWindowTest {
           continue;
         }
         long takes = (long) (micros.applyAsLong(flights.size()) * random.nextDouble(0.9, 1.1));
-        CommitWindow.Place place = reading.contains(writer) ? window.enterRead(writer) : window.enter(writer);
-        flights.add(new Flight(place, host.now + takes));
+        flights.add(new Flight(window.enter(writer), host.now + takes));
       }
       answered.clear();
       answered.addAll(thinking);
