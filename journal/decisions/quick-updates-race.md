@@ -71,3 +71,18 @@ On seed 2, which was not run before the change, `SixServers` had not cleared its
 - Five sixths of a serial change are its commit, which waits for the slowest reader. Its acknowledgement cannot come sooner: a read that began after it would have to see the change, and those readers would lose. Only a shorter commit for the readers would help. The simulated p99 with its queue is still 350 to 450 ms.
 - Putting retries in the log was not tried.
 - There is more code than before, not less.
+
+## Two suspicions, checked
+
+`164dc9f8` ran three times alternately with races and with about the old rules (`QUICK_UPDATE_CHANGES` 0.05, `RACE_LOSSES` 0), on a 32-core virtual machine. In the starved rows, all processes shared four cores with six spinning ones.
+
+| | without races | with |
+|---|---|---|
+| Starved `peak-b` at 3 ms: the plan's changes a second, and the bare round trip | 57 at 4.1; 34 at 7.3; 28 at 9.5 | 38 at 7.0; 32 at 9.2; 29 at 10.3 |
+| Starved `spiral` at 3 ms | 39 at 5.3; 22 at 13.5; 24 at 10.9 | 22 at 13.6; 21 at 14.5; 22 at 13.7 |
+| Starved `peak-b` with no delay | 58; 13; 13 | 15; 23; 22 |
+| Light `crowd` with no delay: the plan's p50/p99 | 4.8/13; 4.3/11; 4.3/14 | 4.9/26; 4.5/12; 4.5/23 |
+| Light `crowd` at 3 ms | 21/69; 19/62; 19/66 | 20/146; 19/57; 19/64 |
+
+The first run without races met less starvation, since the spinning ended before it did. Otherwise the plan's rate follows the round trip, and **races do not starve it.**
+In a light `crowd` the medians are level. Its p99 was twice as long in three runs of six, so that suspicion is not cleared.
