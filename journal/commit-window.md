@@ -120,7 +120,7 @@ Counting those 2 s from the first backlog was wrong: a few writers in a closed l
 
 ## A full card hid the backlogs
 
-`SixServersTest` failed after an unrelated change, on one seed of eight. Two gateways never applied their windows, and so refused nothing. Their own cards were full, and half of a commit's wait lay in those.
+`SixServersTest` failed once [reservations' limits](decisions/workstations-that-lag.md) had changed, on one seed of four. Four seeds had recovered before. Two gateways never applied their windows, and so refused nothing. Their own cards were full, and half of a commit's wait lay in those.
 So only 35 to 85% of their writers were seen waiting, and never two thirds for 300 ms. `Occupancy` now adds those in the network, by the time of a read index, which passes the card twice too.
 On the failing seed the backlog at the overload's end fell from 62,555 to 5,495.
 

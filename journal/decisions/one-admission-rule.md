@@ -8,7 +8,7 @@
 
 ## The two rules
 
-- **[One window](one-window.diff).** Read indexes go through the commit window, and `Admission` is deleted, with 260 lines. The backlogs of all workstations set it off, and only the writers' bring refusals. It is complete, with a test.
+- **[One window](one-window.diff).** Read indexes go through the commit window, and `Admission` is deleted, which leaves 245 lines fewer. The backlogs of all workstations set it off, and only the writers' bring refusals. It is complete, with a test.
 - **[One pace](one-pace.diff),** a prototype. A gateway lets transactions end at a rate, which it lowers while even the quickest read index in 50 ms is late. It would replace `Admission` and `WindowSize`.
 
 ## In the simulation

@@ -84,5 +84,5 @@ On seed 2, which was not run before the change, `SixServers` had not cleared its
 | Light `crowd` with no delay: the plan's p50/p99 | 4.8/13; 4.3/11; 4.3/14 | 4.9/26; 4.5/12; 4.5/23 |
 | Light `crowd` at 3 ms | 21/69; 19/62; 19/66 | 20/146; 19/57; 19/64 |
 
-The first run without races met less starvation, since the spinning ended before it did. Otherwise the plan's rate follows the round trip, and **races do not starve it.**
-In a light `crowd` the medians are level. Its p99 was twice as long in three runs of six, so that suspicion is not cleared.
+The first run without races met less starvation, probably since it began late and the spinning ended first. Otherwise the plan's rate follows the round trip, and **races do not starve it.**
+In a light `crowd` the medians are level. Its p99 was 1.6 to 2.1 times as long in three runs of six, so that suspicion is not cleared.

@@ -10,7 +10,7 @@ Five nodes and 60 workstations of `drift` with 30% updates and small objects, at
 | After | 477, 514, 590 | 573, 606, 619 | 942, 639, 717 | 2, 1, 2 |
 | After, serial, in six runs | 598 to 778 | 623 to 807 | 668 to 1,065 | 2 to 5 |
 
-The two serial runs with about a second had starved hosts. About 400 ms is the election, and the rest is the plan's queue draining. A killed or restarted leader was not run again on real processes.
+The two serial runs with about a second had starved hosts. In the simulation about 400 ms is the election. A killed or restarted leader was not run again on real processes.
 
 **At the peak the goal of a second is missed.** Among 238 nodes at 40,000 a second, a leader whose machine was destroyed cost reads 2.5 s and the plan 5.8 s. That was not traced.
 

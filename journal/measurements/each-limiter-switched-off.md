@@ -27,4 +27,4 @@ Simulated, one seed each, with [races](../decisions/quick-updates-race.md). Each
 
 - `Admission` and the window each cover a flood that the other does not. A rule by lag alone would not see full cards.
 - Without `Arrears`, a leader killed at 30,000 a second caused no refusals either. That backlog clears in under 1.5 s, so the run says nothing of the longer pauses for which it exists.
-- The next thing to try is to let the window hold read indexes too, and delete `Admission`.
+- Letting the window hold read indexes too, in place of `Admission`, [was tried later](../decisions/one-admission-rule.md).
