@@ -475,6 +475,34 @@ class ReservationsTest {
   }
 
   @Test
+  void aWritersFirstAttemptIsWaitedForAFewUsualHoldsAndItsRetryForLonger() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithTurn(1000, 5_000);
+    writeWithTurn(2000, 5_000);
+    pass(15_000);
+    assertThat(granted).endsWith(1000L);
+    pass(10_000);
+    assertThat(granted).endsWith(2000L);
+
+    commit(2000, PLAN);
+    writeWithTurn(1001, 5_000);
+    writeWithTurn(3000, 5_000);
+    pass(500_000);
+    assertThat(granted).endsWith(1001L);
+  }
+
+  @Test
+  void aQuickWriterWaitsForOneOfAQueueOfWritersThatLag() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithTurn(1000, 100_000);
+    writeWithTurn(2000, 100_000);
+    writeWithTurn(3000, 5_000);
+    pass(100_000);
+    commit(1000, PLAN);
+    assertThat(granted).endsWith(1000L, 3000L);
+  }
+
+  @Test
   void aLateCommitWaitsOnlyForTheHolder() {
     LongStream.of(1, 2, 3).forEach(id -> reserve(id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, 100));
     pass(100_000);
@@ -830,6 +858,24 @@ class ReservationsTest {
       writeDeferring(id, PLAN);
       commit(id, PLAN);
     }
+  }
+
+  private void changePlanInTurnsOfFiveMillis() {
+    for (long id = 2; id < 200; id += 2) {
+      writeWithTurn(id, 5_000);
+      pass(5_000);
+      commit(id, PLAN);
+    }
+  }
+
+  private void writeWithTurn(long id, long turnMicros) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), true),
+        turnMicros,
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
   }
 
   private void write(long reservation, long id) {
