@@ -36,11 +36,12 @@ Cells are the p50/p99 in ms of the **other** machines' changes, and then the sta
 | Before | 1,986/5,402; 6 | 552/1,130 and 289/900; 8 | 33/429 | 3,271/4,815 |
 | Rounds by the turns, with limits of 1.5 turns and pauses of four | 34/462; 1 | 98/328; 3 | 32/705 | 118/518 |
 | The same with limits of half a turn | 41/277; 3 | 99/364; 4 | 49/509 | 152/881 |
-| The same with a whole turn, doubled at a retry. The nearest to what was chosen | 46/342; 3 | 84/298; 4 | 38/922 | 346/1,051 |
+| The same with a whole turn, doubled at a retry | 46/342; 3 | 84/298; 4 | 38/922 | 346/1,051 |
+| **As chosen** | **49/338; 2** | **92/273; 3** | **40/482** | **227/888** |
 | No memory, and no regard for what the client says: a round after two overruns | 57/312; 5 | 144/444; 7 | 30/308 | 96/647 |
 | [That, but long bodies and distance are honoured](limits-without-memory.diff) | 56/265; 5 | 359/718 and 400/911; 7 | 33/527 | 237/765 |
 
-- **The starved machines pay.** Their writers fall behind where they used to slow everybody, and are refused once their time is up. Each still gets turns, oldest first.
+- **The starved machines pay.** Their writers fall behind where they used to slow everybody, here by 12 s within 20. Each still gets turns, oldest first, and one that queues for its whole timeout is refused.
 - **Long, rare stalls are no better than before,** and their p99 is worse. Such a machine is awake when it asks, and often frozen again when its round comes.
 - The design without memory looks best, but by reasoning makes a 40 ms body or a distant office lose several attempts each time. Once it honours those, its wasted turns fill the plan's time.
 
