@@ -77,8 +77,9 @@ final class Inlet {
       if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
         throw new EOFException();
       } else if (result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP) {
-        // It has an alert to send, and would throw only after that. New keys need no answer yet.
-        throw new SSLException("a TLS record is damaged");
+        // It has a fatal alert to send, and would throw only after that. Its answer to a request
+        // for new keys waits for the next write, and does not come here.
+        throw new SSLException("a TLS record is damaged, or over 32 in a row have renewed keys");
       } else if (more && result.bytesProduced() + result.bytesConsumed() == 0) {
         throw new SSLException("its TLS session takes no more input");
       }
