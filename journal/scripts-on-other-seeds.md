@@ -37,7 +37,7 @@ All scripts ran on these at `0f8fce2a`. None of the failures that were traced is
 | `BulkTest.theWritesOfABulkCommitThatLoses...` | 123 | The script | The bulk commit came before its rival. Its gateway's links now stall until the rival has committed: 0 of 100 |
 | `HeatTest.anUpdateReservesAfterTwoLosses...` | 124 | The script | The rival did not commit within the 6 ms that the body slept. The update's link now stalls until it has: 0 of 100 |
 | `SettlingTest.aWorkstationThatAlsoChanges...` | 104, 112, 124, 144 | The script, by reading | A referral to the leader takes three more queued changes of the hot object than other commits. At 25% that is chance |
-| `FullLinksAndDisksTest.theDisksAreFull` | 109, 126, 128, 142, 145 | **The system** | A node is judged slow, the staged writes then double, and nothing commits for 4 s, which is the callers' timeout. Seen on 25 of a later commit. Why they double is not traced. `theDisksAreFullOfLargeWritesOnAnySeed` is expected to fail |
+| `FullLinksAndDisksTest.theDisksAreFull` | 109, 126, 128, 142, 145 | **The system** | A node is judged slow, the staged writes then double, and nothing commits for 4 s, which is the callers' timeout. Seen on 25 of a later commit. **[Fixed](bugs/bursts-onto-full-links-and-disks.md):** 0 of 200 |
 | Three other cases of `FullLinksAndDisksTest`, `TableWritersTest`, `ContentionTest.hotWritersWait...` and `DeckPlanTest.aDistantSaveIsLate...` | One each | Not traced | Each missed a bound on errors, attempts, waits or handovers |
 | `StarvedNodesTest`, a restart and one sum | 5 and 2 seeds | Not traced | Both loads are known issues when they are a little heavier |
 

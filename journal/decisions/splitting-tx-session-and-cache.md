@@ -1,6 +1,6 @@
 # Splitting `Tx`, `Session` and `Cache`
 
-**This holds.**
+**This holds,** and [the client's layers](the-clients-layers.md) go further: `TableHook` and `Draft` have left `txn`, and `SystemWrites` is part of `Writer`.
 
 A model's design review of 0.6.0 found that these three classes each had five or more jobs. Nearly any change to the client went through one of them, and their helpers were handed the whole parent.
 
