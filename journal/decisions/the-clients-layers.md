@@ -11,7 +11,7 @@ The order of the packages is in [the design](../../docs/design.md#parts), and `A
 | seam | built | the other way, and why not |
 |---|---|---|
 | What the core may know of a value | `ValueFormat`: nine questions about composites, with defaults for opaque bytes. The package `format` answers them | The module `objects` answers them. But a program with only the byte layer must still version, watch and lock a sum as a whole, and refuse to break a table |
-| Reading CBOR in the client | `TypedBytes`, which walks items in place. It replaces twelve regular expressions and two small parsers | The reader of `objects`, for the same reason. It also throws on plain bytes |
+| Reading CBOR in the client | `TypedBytes`, which walks items in place. It replaces eleven regular expressions and two small parsers | The reader of `objects`, for the same reason. It also throws on plain bytes |
 | Tables and sums at a commit | `CommitHook`, which `TableHook` implements above `txn` | A list of hooks. There is one |
 | A query's use of part of a definition | `PartialReads.Part`, a test of a later value | The hook is asked about each read. That is a call on the path of cached reads |
 | Edits | `Draft` is in a package of its own, and still extends `Tx` | Wrapping it, as the review proposed. It overrides some twenty steps inside a read, and each would need a callback |
