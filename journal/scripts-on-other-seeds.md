@@ -50,6 +50,8 @@ Some scripts on contention bound a random load, and have no order to force. Thei
 | `DeckPlanTest.aDistantSaveIsLate...` | 1 of 50 | 1 of 26 |
 | `SettlingTest.aWorkstationThatAlsoChanges...` | 1 of 90 | 0 of 21. On a quick network the plan was just at the threshold of heat, by reading. Beginning with ten hot changes did not mend it |
 
+Later, `SixServersTest` passed on seeds 101 to 106. On seeds 201 to 208 the four scripts above and `FullLinksAndDisksTest` passed, but for one case of [an open transaction](bugs/bursts-onto-full-links-and-disks.md#what-remains). `ClocksTest.theFirstCommitsAfterAFailOver...` failed on two of those eight, as before. The other scripts were not run again on other seeds.
+
 ## Other tests
 
 | test | state |

@@ -52,6 +52,8 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 | Drained old nodes served again | Nobody called them. They now ask the mirrors about revocations, and halt |
 | `status` showed an old site that still served as healthy mirrors, and `--wait` did not wait for mirrors | Both mended |
 
+Python's `on_lost_commits` passed its tests, which stood in for the bridge on both sides, and failed at the first real take-over: the bridge did not list its argument.
+
 ## Measurements
 
 `keelson torture --faults second-site`: three nodes and three mirrors as real processes, 80 ms apart, and 12 workstations that make about 1,000 transfers a second between 20,000 cached objects. Three runs on an otherwise idle 32-core virtual machine:

@@ -33,4 +33,6 @@ Random runs with two sites then found an older bug, on one seed of 120. A commit
 
 ## What is left
 
+**A take-over after the objects have come, and before their history has, loses the baselines of the outage and all earlier history.** An independent model tester found that on real processes. The site lacks those versions, and one horizon cannot span the hole. The command warns, and a test is expected to fail. If the others kept the last cut until the first group had its history too, the operator could choose between the outage's commits and the earlier history. That is not built.
+
 With a mirror down, the other two cannot both copy and keep a majority. With four or more nodes and no zones, placements may leave no group with just one mirror of each shard. In both cases all copy at once, as before.

@@ -114,6 +114,12 @@ class BridgeTest {
   }
 
   @Test
+  void aCallForLostCommitsSaysHowManyItKnows() throws IOException {
+    connect();
+    assertRefused(call("'op':'lostCommits','known':-1"), "BadCall", "cannot be negative");
+  }
+
+  @Test
   void theSpellingOfAWholeNumberAndTheOrderOfASetAreNoLoss() throws IOException {
     long id = storeAndBegin();
     String asRead = STORED.replace("2.0", "2").replace("[1,2]", "[2,1]");

@@ -109,6 +109,30 @@ class LongOutageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Mirrors copy the objects first, and a take-over goes on from those",
+      withExceptions = AssertionError.class)
+  void aTakeOverBeforeTheHistoryHasComeKeepsThatFromBeforeTheOutage() {
+    sufferOutage("-,-,-");
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.Past
+                && to <= yard.size());
+          }
+        });
+    sites.mendLink();
+    scene.await("snapshots", () -> sites.second().stream().allMatch(this::hasJumped));
+    world.run(3 * SECONDS);
+    takeOver();
+    User reader = scene.connect(sites.main().getLast(), _ -> TwoSites.optionsFor(sites.main()));
+    world.run(30 * SECONDS);
+    assertThat(reader.<Long>call(db -> db.history().oldest())).isLessThanOrEqualTo(cut);
+  }
+
+  @Test
   void aSiteWithFullDisksKeepsTheLastCutUntilItHasRoom() {
     sufferOutage("-,-,-");
     sites.second().forEach(mirror -> mirror.setDiskFull(true));

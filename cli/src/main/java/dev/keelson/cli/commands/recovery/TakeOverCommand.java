@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.recovery;
 
+import dev.keelson.client.KeelsonException;
+
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -59,6 +61,7 @@ public final class TakeOverCommand extends Subcommand {
                 "Only nodes of the main site answer. Give the second site's addresses as --cluster.");
         case TakeOverPlan.AlreadyMain _ -> out().println("These nodes are the main site already.");
         case TakeOverPlan.Possible plan -> {
+          warnOfHistory(admin, run.addressesOf(plan.nodes()));
           carryOut(run, plan);
           cluster = connection.clientOptionsFor(run.addressesOf(plan.nodes()));
         }
@@ -66,6 +69,25 @@ public final class TakeOverCommand extends Subcommand {
     }
     report(cluster);
     return 0;
+  }
+
+  private void warnOfHistory(AdminClient admin, List<String> addresses) {
+    if (addresses.stream().anyMatch(address -> fetchesHistory(admin, address))) {
+      out()
+          .println(
+              "Warning: mirrors were still fetching history. Baselines that were named while they"
+                  + " were out of reach may be lost, and all history up to then, also the earlier."
+                  + " The objects are not affected.");
+    }
+  }
+
+  private static boolean fetchesHistory(AdminClient admin, String address) {
+    try {
+      return admin.status(address).gauges().stream()
+          .anyMatch(gauge -> gauge.name().equals("history_fetching") && gauge.value() > 0);
+    } catch (KeelsonException e) {
+      return false; // The take-over finds out for itself whether it can do without this node.
+    }
   }
 
   private void carryOut(TakeOverRun run, TakeOverPlan.Possible plan) {
