@@ -1,11 +1,10 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.client.KeelsonException;
-
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
