@@ -300,6 +300,23 @@ class ReplicaGuardsTest {
   }
 
   @Test
+  void copyLeavesRoomForNewWritesWhileItsCheckpointIsSlow() {
+    copyUntilItPauses();
+
+    assertThat(cluster.probe(3)).as("kept, though it does not count").isEqualTo(Status.NOT_READY);
+  }
+
+  @Test
+  void copyThatFillsACheckpointHasCommitsStagedOnlyOnceItStalls() {
+    copyUntilItPauses();
+    cluster.run(500);
+    assertThat(cluster.sent(Report.class, 3, 1).getLast().busy()).isFalse();
+
+    cluster.run(5000);
+    assertThat(cluster.sent(Report.class, 3, 1).getLast().busy()).isTrue();
+  }
+
+  @Test
   void rangeAskedForBeforeAGapDoesNotEndTheCopy() {
     var ranges = restartBehindTheFloor();
     cluster.hold(Read.class, 3, ANY);
@@ -424,6 +441,20 @@ class ReplicaGuardsTest {
   private ScriptedNetwork<NodeCore>.Hold holdRanges() {
     return cluster.hold(
         e -> e.message() instanceof Read read && read.query() instanceof PeerMessage.RangeAt);
+  }
+
+  /** Plays a peer with a large shard, while node 3's checkpoint does not end. */
+  private void copyUntilItPauses() {
+    crashBehindTheFloor();
+    var ranges = holdRanges();
+    three.start();
+    three.checkpointsStalled = true;
+    cluster.runUntil(() -> !ranges.held().isEmpty());
+    for (long id = a; !ranges.held().isEmpty(); id++) {
+      answerUpTo(id + 1, ranges, Version.value(id, created, new byte[300_000]));
+      ranges.held().removeFirst();
+      cluster.run(20);
+    }
   }
 
   /** Makes the running node miss a commit, and then get a snapshot in which it is settled. */
