@@ -161,7 +161,8 @@ final class RestrictedLink implements ClientLink {
             isInAreas ? whole.author() : "",
             isInAreas && isWhole ? whole.message() : CommitRecord.PARTLY_HIDDEN,
             written,
-            deleted);
+            deleted,
+            isInAreas && isWhole ? whole.edits() : List.of());
     Codec<CommitRecord> codec = CommitRecord.CODEC.at(feed.ledger().version());
     return Version.value(version.id(), version.number(), codec.encode(shown));
   }

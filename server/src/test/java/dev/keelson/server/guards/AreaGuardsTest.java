@@ -317,7 +317,8 @@ class AreaGuardsTest {
             SECRET,
             false,
             List.of(),
-            new long[0]);
+            new long[0],
+            List.of(SECRET));
     return ((Reply.Committed) admin.ask(described)).number();
   }
 

@@ -15,6 +15,9 @@ public final class Cursor {
   /** The value's length, {@link #ABSENT} or {@link #WITHHELD}. */
   public int length;
 
+  /** Whether what is being located or prefetched should bring nothing else along. */
+  public boolean isSparse;
+
   private boolean numbered;
   private long number;
 
