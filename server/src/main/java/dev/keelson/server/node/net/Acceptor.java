@@ -77,7 +77,13 @@ final class Acceptor implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 8192;
   private static final int CONNECT_MILLIS = 1000;
   private static final Duration CALLER_PATIENCE = Duration.ofSeconds(10);
-  private static final Duration DIALER_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration LEAST_DIALER_PATIENCE = Duration.ofSeconds(3);
+
+  /**
+   * A node that starts owes every other four handshakes at once, on cold code. If they gave up
+   * first, they would dial again as fast as it answers, and it would finish none in time.
+   */
+  private static final Duration DIALER_PATIENCE_PER_NODE = Duration.ofMillis(250);
 
   private final Network.Settings settings;
 
@@ -93,6 +99,7 @@ final class Acceptor implements AutoCloseable {
   private final long run = new SecureRandom().nextLong();
   private volatile boolean isClosed;
   private volatile long database;
+  private volatile Duration dialerPatience = LEAST_DIALER_PATIENCE;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
   Acceptor(Network.Settings settings, ConnectionFaults connectionFaults, ConnectionLimit limit) {
@@ -200,6 +207,15 @@ final class Acceptor implements AutoCloseable {
                 greeting.hasConnected ? LinkWatch.Probe.UNANSWERED : LinkWatch.Probe.UNREACHABLE);
     lookUpAndConnect(address, failures, greeting, onClosed);
     return found;
+  }
+
+  void setClusterSize(int nodes) {
+    dialerPatience =
+        Duration.ofMillis(
+            Math.clamp(
+                nodes * DIALER_PATIENCE_PER_NODE.toMillis(),
+                LEAST_DIALER_PATIENCE.toMillis(),
+                CALLER_PATIENCE.toMillis()));
   }
 
   void useVersion(FormatVersion cluster) {
@@ -409,7 +425,7 @@ final class Acceptor implements AutoCloseable {
     volatile boolean hasConnected;
 
     Calling(Hello own) {
-      super(connectionFaults, DIALER_PATIENCE);
+      super(connectionFaults, dialerPatience);
       this.own = own;
     }
 

@@ -145,6 +145,7 @@ public final class Network implements AutoCloseable {
   public void watch(List<Integer> members) {
     Set<Integer> nodes = Set.copyOf(members);
     peers.forEach(group -> group.watch(nodes));
+    acceptor.setClusterSize(nodes.size());
   }
 
   /** See {@link BrokenBulkLinks}. */
