@@ -1,5 +1,7 @@
 # Relaying the feed
 
+Who takes part has [since changed](decisions/what-grew-with-the-cluster.md#late-learners-stay-relayed).
+
 ## The problem
 
 Every node follows the whole log, and the leader sent every copy. On 24 servers it was the busiest node, and sent 23 copies, about 60 MB/s

@@ -31,6 +31,19 @@ Simulated, three nodes that all restart, and 100 updates in the next 20 s. The c
 **Real processes showed no gain.** [One run](../measurements/reconnect-storm.diff) with 1,000 lock holders had 926 failed calls and 4 locks taken, against 8 to 243 and 0 to 3 before. The shared machine had over twice the load by then, and the leader [moved 644 workstations among cold nodes](the-leader-moves-workstations.md#what-failed), which it no longer does.
 In all three runs the first call succeeded only after 20 to 24 s, and hardly any opening was given up. So the nodes' own start dominates there, and the runs cannot judge this change.
 
+## With cores to spare
+
+Those runs had the workstations' process and the nodes on the same few cores. On four, 600 workstations took 2.5 of them just to redial, and a node needs 9 s of CPU to start. `bench features reconnect --size 3000` ran on a virtual machine of 32 cores, with TLS, three nodes down for 5 s, a lock for each workstation, and two calls a second from each.
+
+| pages that each must check | first, half and all at work, from the nodes' start | calls took over 1 s until | failed calls | locks lost |
+|---|---|---|---|---|
+| 4,000 | 6.1, 7.0, 8.7 s | 8.7 s | 0 | 0 |
+| 20,000 | 5.0, 5.9, 6.2 s | 18.9 s | 0 | 0 |
+| 4,000, with 600 workstations and all on four busy cores | 16.5, 20.1, 24.0 s | 25 s | 0 | 0 |
+| The same under a profiler | 16.7, 20.8, 29.7 s | 45 s | 158 | 0 |
+
+Each row is one run, and nothing in reconnecting was changed for them. A full cache has 80,000 pages, which 3,000 workstations in one process cannot hold. Its check would last four times as long as the second row's, at the same pace.
+
 ## A jump in the round trip
 
 A lease had to cover [a sudden delay twice](../a-jump-in-the-round-trip-ends-a-lock.md), since a new stamp came only in answer to a heartbeat. A gateway now sends its stamps unasked to a holder that has been silent for 0.75 s, for as long as a lease. The client repeats them as it always did, so a delayed message still lengthens nothing.
@@ -47,5 +60,5 @@ An independent model tester measured a pause of 8.5 s for such a holder on a clu
 - Nodes whose idle workstations nearly fill them still need 20 s to work off the openings, and calls then time out.
 - A lock holder whose session is not open still calls every node every 4 s to renew its lease.
 - A lease of 7 s runs from the election, so a holder that needs longer to reconnect keeps nobody out for a while. A longer grace would break the promise that a dead client's lock ends within 10 s.
-- Nothing was tried with full caches of 2 GB.
+- Nothing was tried with full caches of 2 GB, or with the peak's 13 calls a second.
 - Not touched: a node that freezes just after all were slow, locks behind a long transfer or steps of seconds, and a miss at a lagging site node.

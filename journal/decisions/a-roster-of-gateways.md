@@ -28,11 +28,11 @@ Simulated with [this rig](../measurements/gateway-rig.diff): 3,000 workstations 
 | 244 | Before | 244 | 467/1,019 | 783/1,415 | starved | full |
 | 244 | After | 10 and the leader | 5.4/11 | 11.9/26 | 20/32, at its rate | 57% |
 
-**No real cluster of that size has run this.** The two changes were measured only together here. The study measured them apart: the bound alone sufficed at 5% updates, and at 20,000 updates a second the second change took an update from 679/1,399 to 14/38.
+[238 real nodes](../measurements/the-full-size-again.md) have since run it, with [further changes](what-grew-with-the-cluster.md). The two changes were measured only together here. The study measured them apart: the bound alone sufficed at 5% updates, and at 20,000 updates a second the second change took an update from 679/1,399 to 14/38.
 
 ## What is left
 
-- The learners' acknowledgements are now the leader's largest load, at 11,000 messages a second of 26,000. They could be a third as frequent.
-- A member gets the feed through a relay, like any learner, which costs its updates a hop.
+- The roster grows when threads lag, and not when links fill.
+- A workstation whose home slides across shards is moved for it, every 45 s in `drift` on the full ship. A member is seldom a replica, so that gains only its neighbours' company. Having no homes in a large cluster was not tried.
 - Nodes are chosen by zone and number, not by size. On small nodes the roster grows until they no longer lag.
 - After a member dies, its workstations connect anywhere, and so move twice.

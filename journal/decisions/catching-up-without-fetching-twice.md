@@ -42,6 +42,35 @@ The rules were not timed one by one. A follower is down for 20 s in `peak-b`, an
 
 So a node counts within 20 s in these runs, and **the goal of a p99 at most doubled is missed**: it is five times as high. On shared cores the new process's start and compilers take 15 s of CPU from the others, and all nodes share one disk.
 
+`ReplicaGuardsTest` and `HistoryComesLastTest` have all five rules. The second showed that history did not wait for a copy that had yet to get its first answer. It now does.
+
+## Second by second
+
+[With each of three nodes on four cores of its own](../measurements/restart-timeline.py), on a quiet virtual machine with one disk. Each column is one run of `peak-b`, and each p99 is the updates', in the worst second of that stretch.
+
+| | 13,000 a second | 18,000 |
+|---|---|---|
+| p99 before, and while the node is away | 15, 25 ms | 32, 23 ms |
+| p99 as it is killed | 655 | 754 |
+| It listens after | 5 s | 2 s |
+| It repairs, at up to | 290,000 versions a second, for 9 s | 510,000, for 6 s |
+| p99 meanwhile | 78 | 344 |
+| Cores of each peer, before and meanwhile | 1.1, up to 2.0 | 1.1, up to 2.8 |
+| Commits that ride in the log, at least | 86% | 63% |
+| Settled, from its start | 21 s | 13.5 s |
+
+**So the goal for p99 is still missed.** These rates were not shown to be four fifths of what the nodes can do. Two runs at 22,000, and at 17,000 on six nodes of two cores, had a backlog before the fault, on a starved host. Their nodes settled after 46 and 36 s.
+The worst seconds are those in which commits are staged, probably since the returning node says that it is busy. Its repairs fill memory up to three checkpoints, and its staged writes put the checkpoint off as a bulk commit's would. Its checkpoints also share the peers' disk here.
+
+[Leaving the backlog out of that report](not-busy-while-catching-up.diff) while it catches up was tried at 2,000 a second, with small heaps, on four busy cores:
+
+| | worst p99, ms | least share in the log | settled, s |
+|---|---|---|---|
+| As now | 819, 655, 688, 295 | 88, 97, 86, 98% | 13, 12, 19, 11 |
+| With the change | 197, 393, 623 | 98, 98%, and one not noted | 7, 10, 14 |
+
+The ranges overlap, and the runs with slow starts were the bad ones on both sides. So it is not in the product. It should be timed at 18,000, beside a limit on the repairs' rate.
+
 ## Options
 
 | option | why not |
@@ -56,7 +85,7 @@ I had expected the peers' history reads to be the cause, and they were a lesser 
 ## Left open
 
 - A node whose links or disk are slower than the load cannot catch up by any method. `CatchUpTest` keeps those cases as expected failures.
-- No test shows the last two rules, or the first. `ReplicaGuardsTest` has the other two.
+- The switch from repairing to copying has a test, and has still not been seen on real processes: in all those runs the repairs ended first.
 - The history is fetched as fast as it comes. Pacing it would lower p99, and delay a healthy `status`.
 - The process takes 2 to 6 s to listen, and its merges compete with its copy for the disk.
 - One torture run of 60 s (seed 7001, machine load 90) lost nothing, and **failed**: three updates of one workstation gave up after 4 s of waiting for reservations, during `slow-site`. That was not traced, and no node was catching up by that fault.

@@ -70,5 +70,6 @@ for line in open(nodes[away] + "/node.log"):
         if since > 0:
             print(f"{since:.1f} {stamp[4][:32]};", end=" ")
 names = "correct committed_per_s refused node_counts_again_s update_p99_before_ms update_p99_after_ms"
+print("declined in all:", at(len(p99) - fault - 4)[away].get("stages_declined"), end=" ")
 print({name: report.get(name) for name in names.split()})
 shutil.rmtree(folder)

@@ -14,7 +14,7 @@
  * <p>A deleted id is kept with its commit number, so that a cached copy of any age is found to be
  * stale. Copying a shard copies those ids too.
  *
- * <p>The indexes take 0.1% of the data after a load, and up to 1.5% if all of it keeps changing.
+ * <p>The indexes take 0.04% of the data after a load, and up to 0.75% if all of it keeps changing.
  * There is one run for each 100 MB in the first case, and some fifty in the second.
  */
 @NullMarked
