@@ -85,6 +85,35 @@ final class ChoiceOfGatewayTest {
   }
 
   @Test
+  void aNodeIsClosedOnlyWhileItIsSlowHoweverOftenThatIs() {
+    startReading(3);
+    Machine slow = busiestFollower();
+
+    for (int time = 0; time < 3; time++) {
+      stealFrom(slow.program(), 10 * SECONDS);
+      scene.world.run(10 * SECONDS);
+      long left = slow.measure("sessions");
+      assertThat(left).isLessThan(8);
+
+      scene.world.run(12 * SECONDS);
+      assertThat(slow.measure("sessions")).isGreaterThan(left + 4);
+    }
+  }
+
+  @Test
+  void aLeaderWithFewCommitsStandsInForASlowGateway() {
+    startReading(6);
+    Machine leader = scene.leader();
+    users.forEach(this::writeNowAndThen);
+    scene.await("the writers' moves to their homes", () -> leader.measure("sessions") == 0);
+
+    stealFrom(busiestFollower().program(), 10 * SECONDS);
+    scene.world.run(10 * SECONDS);
+
+    assertThat(leader.measure("sessions")).isBetween(5L, busiestFollower().measure("sessions") - 1);
+  }
+
+  @Test
   void nobodyMovesWhileAllNodesAreAsSlow() {
     startReading(5);
     long opened = scene.total("sessions_opened");
@@ -229,6 +258,18 @@ final class ChoiceOfGatewayTest {
       scene.world.after(40 * MILLIS, program::thaw);
       scene.world.after(80 * MILLIS, () -> pauseOften(program, micros - 80 * MILLIS));
     }
+  }
+
+  private void writeNowAndThen(User user) {
+    long id = user.create(1)[0];
+    var _ =
+        user.start(
+            db -> {
+              while (true) {
+                db.write(tx -> tx.put(id, new byte[8]));
+                user.workstation.sleep(scene.world.spread(500 * MILLIS, SECONDS));
+              }
+            });
   }
 
   private void startReading(int nodes) {
