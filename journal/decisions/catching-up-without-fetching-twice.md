@@ -42,7 +42,7 @@ The rules were not timed one by one. A follower is down for 20 s in `peak-b`, an
 
 So a node counts within 20 s in these runs, and **the goal of a p99 at most doubled is missed**: it is five times as high. On shared cores the new process's start and compilers take 15 s of CPU from the others, and all nodes share one disk.
 
-`ReplicaGuardsTest` and `HistoryComesLastTest` have all five rules. The second showed that history did not wait for a copy that had yet to get its first answer. It now does.
+`ReplicaGuardsTest` and `HistoryComesLastTest` have all five rules. History does not wait for a copy that has yet to get its first answer. Making it wait failed `LongOutageTest.whileSuchASiteCopiesSalvageHasTheLastCut`: the mirrors' folders then had no copy of a new, empty shard 3 s after their snapshots. So that salvage probably rests on a checkpoint which fetching the history happens to cause.
 
 ## Second by second
 

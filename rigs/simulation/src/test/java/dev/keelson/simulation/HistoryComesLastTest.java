@@ -26,8 +26,8 @@ final class HistoryComesLastTest {
     while (shards.size() < 2) {
       Scene.User user = scene.connect(scene.leader());
       long id = user.create(1)[0];
-      if (shards.add(Ids.shard(id)) && shards.size() == 1) {
-        for (int i = 0; i < 60; i++) {
+      if (shards.add(Ids.shard(id))) {
+        for (int i = 0; i < (shards.size() == 1 ? 100 : 15); i++) {
           byte[] value = new byte[100_000];
           scene.world.random().nextBytes(value);
           user.call(db -> db.write(tx -> tx.create(value, id)));

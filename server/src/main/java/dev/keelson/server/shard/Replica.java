@@ -310,7 +310,7 @@ final class Replica {
     return !queue.isEmpty() && context.now() > queue.getFirst().arrivedMicros + PATIENCE_MICROS;
   }
 
-  /** Whether it does not count yet, and has begun a copy or heard from a peer since a time. */
+  /** Whether it does not count yet, and peers have given it something since a time. */
   boolean isGainingSince(long micros) {
     return !isReady() && answeredMicros > micros;
   }
@@ -547,7 +547,6 @@ final class Replica {
 
   private void beginCopy(long applied) {
     state = State.COPYING;
-    answeredMicros = context.now(); // Its first answer is the slowest to come.
     history.onCopying(shard, copySince, applied);
     copyFromId = Ids.firstOf(shard);
     skippedFromId = NONE;
