@@ -35,7 +35,10 @@ final class HistoryComesLastTest {
       }
     }
     scene.world.run(10 * SECONDS);
-    scene.cluster.running().forEach(peer -> scene.cluster.network().narrow(peer.id(), returning.id(), 500_000));
+    scene
+        .cluster
+        .running()
+        .forEach(peer -> scene.cluster.network().narrow(peer.id(), returning.id(), 500_000));
     List<Integer> behindAtEachFetch = new ArrayList<>();
     scene.cluster.addTap(
         new Tap() {
