@@ -64,6 +64,11 @@ final class TracingPlatform implements Platform {
   }
 
   @Override
+public long wallMillis() {
+return real.wallMillis();
+}
+
+@Override
   public long nanoTime() {
     return real.nanoTime();
   }
