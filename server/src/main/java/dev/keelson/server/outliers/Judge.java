@@ -124,7 +124,6 @@ final class Judge {
 
   /** The cluster's links or disks are full, at whatever speed. Its queues say nothing of a node. */
   void onOverload(long now) {
-    fullUntilMicros = now + DRAINING_MICROS;
     drainedMicros = now + DRAINING_MICROS;
   }
 
@@ -134,6 +133,9 @@ final class Judge {
     }
     Outlier symptom = null;
     if (!peers.isEmpty()) {
+      if (now < drainedMicros && typical(peers, Vitals::fsyncMicros) > FSYNC_MARGIN_MICROS) {
+        fullUntilMicros = now + DRAINING_MICROS;
+      }
       symptom = symptom(own, peers, leading, now);
       long unrest = EVIDENCE_PER_STALL * (typical(peers, Vitals::stallMicros) - CALM_STALL_MICROS);
       unrestUntilMicros = Math.max(unrestUntilMicros, now + Math.min(unrest, BUSY_EVIDENCE_MICROS));
