@@ -64,11 +64,11 @@ final class TracingPlatform implements Platform {
   }
 
   @Override
-public long wallMillis() {
-return real.wallMillis();
-}
+  public long wallMillis() {
+    return real.wallMillis();
+  }
 
-@Override
+  @Override
   public long nanoTime() {
     return real.nanoTime();
   }
