@@ -517,6 +517,11 @@ class HistoryTest {
     scene.cluster.limitHistory(10_000, 1 << 20);
     Instant early = now();
     work(30);
+    // The horizon rises once a second, and must not between asking for it and reading there.
+    long horizon = user.call(db -> db.history().oldest());
+    for (int i = 0; i < 200 && user.call(db -> db.history().oldest()) == horizon; i++) {
+      scene.world.run(SECONDS / 100);
+    }
     Machine dead = isNew ? scene.cluster.addMachine() : scene.followers().getFirst();
     if (isNew) {
       dead.start();
