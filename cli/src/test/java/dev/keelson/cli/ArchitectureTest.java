@@ -85,7 +85,7 @@ class ArchitectureTest {
     "cachefile, platform cache session",
     "ahead, platform cache session",
     "view, platform cache session ahead",
-    "txn, platform cache session ahead view",
+    "txn, platform cache session view",
     "format, cache",
     "index, cache view txn format",
     "table, cache view txn format index",

@@ -199,7 +199,7 @@ public final class Fetcher {
                   return known;
                 }
                 missQueries.addAll(
-                    MissQueries.forObject(cache, snapshot, id, known != null, withValue));
+                    MissQueries.forObject(cache, snapshot, id, known != null, withValue, !mayGuess));
                 return null;
               });
       if (found != null) {
