@@ -99,12 +99,20 @@ public final class Lookahead {
     List<Visit> children = new ArrayList<>();
     for (int i = 0; i < level.size(); ) {
       Progress of = level.get(i).of;
-      int limit = children.size() + most;
+      int limit = children.size() + (needsOneBranch(level.get(i), most) ? 1 : most);
       for (boolean fits = true; i < level.size() && level.get(i).of.equals(of); i++) {
         fits = fits && (level.get(i).isLeaf || addChildren(level.get(i), children, limit));
       }
     }
     return children;
+  }
+
+  /** So few leaves in a row mostly lie under the branch at hand, and others would cost a wait. */
+  private boolean needsOneBranch(Visit first, int most) {
+    return most <= TreeWriter.MIN_ENTRIES
+        && !range.skips()
+        && !first.isLeaf
+        && first.of.tree.load(first.node).height() > 1;
   }
 
   private boolean addChildren(Visit visit, List<Visit> children, int limit) {
