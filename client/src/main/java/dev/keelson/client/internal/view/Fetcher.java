@@ -199,7 +199,8 @@ public final class Fetcher {
                   return known;
                 }
                 missQueries.addAll(
-                    MissQueries.forObject(cache, snapshot, id, known != null, withValue, !mayGuess));
+                    MissQueries.forObject(
+                        cache, snapshot, id, known != null, withValue, !mayGuess));
                 return null;
               });
       if (found != null) {

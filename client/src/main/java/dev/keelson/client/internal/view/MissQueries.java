@@ -41,7 +41,12 @@ final class MissQueries {
 
   /** The queries for one object's value, or for its version if that is not known yet. */
   static List<Ask> forObject(
-      Cache cache, long snapshot, long id, boolean versionKnown, boolean withValue, boolean isSparse) {
+      Cache cache,
+      long snapshot,
+      long id,
+      boolean versionKnown,
+      boolean withValue,
+      boolean isSparse) {
     Page page = cache.page(Ids.page(id));
     long unknown = unknown(page, Ids.bit(id));
     if (page == null || unknown != 0 || page.verified() < snapshot) {
@@ -50,7 +55,9 @@ final class MissQueries {
       }
       List<Ask> missQueries = new ArrayList<>(2);
       long slots =
-          unknown == 0 || isSparse ? unknown : cache.granularity.onMiss(Ids.page(id), known(page), unknown, 1);
+          unknown == 0 || isSparse
+              ? unknown
+              : cache.granularity.onMiss(Ids.page(id), known(page), unknown, 1);
       slots = withValue ? slots : withoutLargeValues(slots);
       addTracking(Ids.page(id), page, slots, snapshot, missQueries);
       return missQueries;
