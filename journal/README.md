@@ -3,7 +3,7 @@
 What is left to do is in [open-work.md](open-work.md).
 
 The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurements](#checks-and-measurements). An entry tells how things stood when it was written, so a bug that it calls open may since have been fixed.
-[The design](../docs/design.md) and [the known issues](../README.md#known-issues) describe today's product.
+[The design](../docs/design.md) and [the known issues](../docs/known-issues.md) describe today's product.
 
 ## Entries of 0.7.0
 
@@ -14,6 +14,8 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A cheaper checkpoint, and a cold page in one wait](decisions/a-cheaper-checkpoint.md)
 - [A client in a program that runs short of threads, files or heap](decisions/a-client-in-a-short-program.md)
 - [A client keeps its place at a busy node](decisions/a-client-keeps-its-place.md)
+- [A late leader hands over](decisions/a-late-leader-hands-over.md)
+- [A packed index, and no more merging](decisions/a-packed-index.md)
 - [A large cluster serves from a few nodes](decisions/a-roster-of-gateways.md)
 - [A second site](decisions/a-second-site.md)
 - [A spreadsheet that comes back](decisions/a-spreadsheet-that-comes-back.md)
@@ -21,16 +23,22 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A thin feed](decisions/a-thin-feed.md)
 - [An export refuses to lose an alternative's edits](decisions/an-export-refuses-to-lose-edits.md)
 - [An undo that no transaction can hold is made in parts](decisions/an-undo-in-parts.md)
+- [Areas are sets of shards](decisions/areas.md)
+- [A second site catches up in two groups](decisions/catching-up-in-two-groups.md)
 - [Catching up without fetching twice](decisions/catching-up-without-fetching-twice.md)
 - [Keelson finds dead links itself](decisions/dead-links.md)
 - [Guesses and `Forget`s share requests and packets](decisions/guesses-share-packets.md)
 - [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
 - [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
 - [The library merges by stored field](decisions/merges-by-stored-field.md)
+- [One admission rule](decisions/one-admission-rule.md)
 - [One policy for read errors](decisions/one-policy-for-read-errors.md)
 - [One previous release is spoken](decisions/one-previous-release.md)
+- [Opening a zone](decisions/opening-a-zone.md)
+- [Evicting pages whose time is over](decisions/pages-whose-time-is-over.md)
 - [Python's copies follow `cache_bytes`, and are evicted at random](decisions/pythons-copies.md)
 - [Quick updates race, and a familiar change reserves first](decisions/quick-updates-race.md)
+- [Recent views](decisions/recent-views.md)
 - [A nested record carries its own absent and unknown fields](decisions/records-carry-their-own-gaps.md)
 - [A typed write adds a reference only to what has existed](decisions/references-need-a-target.md)
 - [A revert is one transaction of undos that merge by field](decisions/revert-by-field.md)
@@ -38,11 +46,15 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [Rounds of the read index, and the other waits within a hop](decisions/rounds-of-the-read-index.md)
 - [Spare ids live beside the cache file](decisions/spare-ids-beside-the-cache.md)
 - [Splitting `Tx`, `Session` and `Cache`](decisions/splitting-tx-session-and-cache.md)
+- [The client's layers](decisions/the-clients-layers.md)
 - [The leader moves workstations off a slow gateway](decisions/the-leader-moves-workstations.md)
 - [The load generator's collector has one generation](decisions/the-load-generators-collector.md)
+- [The price of a guess](decisions/the-price-of-a-guess.md)
 - [A write says what it was made from](decisions/what-a-write-was-made-from.md)
+- [What still grew with the cluster](decisions/what-grew-with-the-cluster.md)
 - [What no node can know](decisions/what-no-node-can-know.md)
 - [Who cannot know, refuses](decisions/who-cannot-know-refuses.md)
+- [Workstations that lag](decisions/workstations-that-lag.md)
 
 ### Fixed
 
@@ -50,7 +62,11 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)
 - [An update's rerun fetched its objects one by one](bugs/a-rerun-fetched-its-objects-one-by-one.md)
 - [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
+- [A slow disk hid behind an overload](bugs/a-slow-disk-hid-behind-an-overload.md)
+- [A take-over trusted an old disk](bugs/a-take-over-trusted-an-old-disk.md)
 - [A site node with little memory made threads take turns](bugs/a-tiny-site-node-made-threads-take-turns.md)
+- [Bursts onto full links and disks](bugs/bursts-onto-full-links-and-disks.md)
+- [Every replica gave up a version that another had](bugs/every-replica-gave-up-a-version.md)
 - [Leaked connections shut the operator out](bugs/leaked-connections-shut-the-operator-out.md)
 - [More ways past a display](bugs/more-ways-past-a-display.md)
 - [Moves misjudged the size of a copy](bugs/moves-misjudged-the-size-of-a-copy.md)
@@ -61,15 +77,21 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Checked and measured
 
+- [A frozen leader, and an update's hops](measurements/a-frozen-leader-and-an-updates-hops.md)
 - [A restart at four fifths of capacity, in 0.6.0](measurements/a-restart-at-four-fifths.md)
+- [A workstation's CPU in `drift`](measurements/a-workstations-cpu-in-drift.md)
 - [The limiters, and three of them switched off](measurements/each-limiter-switched-off.md)
 - [Hops between loaded nodes](measurements/hops-between-loaded-nodes.md)
+- [An independent test of areas](measurements/independent-test-of-areas.md)
 - [An independent test of the editing rules](measurements/independent-test-of-editing.md)
 - [An independent test of faults](measurements/independent-test-of-faults.md)
+- [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](measurements/independent-test-of-the-daily-tools.md)
 - [An independent test of the second site](measurements/independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](measurements/independent-test-of-the-speed-changes.md)
+- [An independent test of recent views, cold queries and the object page](measurements/independent-test-of-views-and-queries.md)
+- [The promises that 0.7.0 adds or changes](measurements/promises-of-0.7.0.md)
 - [A second independent test of editing](measurements/second-independent-test-of-editing.md)
 - [Slow gateways, large clusters and restarts, before any change](measurements/slow-gateways-and-large-clusters.md)
 - [Ten new torture seeds after the correctness fixes](measurements/ten-torture-seeds.md)
@@ -77,9 +99,12 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [What the thin feed and the rounds gained](measurements/the-commit-path-on-twelve-nodes.md)
 - [The first speed changes together](measurements/the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](measurements/the-fixes-against-0.6.0.md)
+- [1.5 TB, with a roster of gateways](measurements/the-full-size-again.md)
 - [The speed changes on separate servers](measurements/the-speed-changes-on-separate-servers.md)
 - [What the codec's rules cost](measurements/what-the-codecs-rules-cost.md)
+- [Where the bytes and the waits go](measurements/where-the-bytes-go.md)
 - [Where the round trips go](measurements/where-the-round-trips-go.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [Why each request is sent](measurements/why-each-request-is-sent.md)
 
 ## Decisions

@@ -1,6 +1,6 @@
 # Open work
 
-What Keelson still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../README.md#known-issues).
+What Keelson still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
 
 | area | built | missed, or not begun |
 |---|---|---|
