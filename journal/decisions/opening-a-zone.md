@@ -19,7 +19,7 @@ The time went in four ways:
 
 A lazy stream may end at any entry, so fetching all is wrong, and growing rounds cost more waits. But Java tells which it is: a stream that cannot end early calls `forEachRemaining`. That gets all leaves at once, and any other gets four times more in each round. Python's queries are iterators.
 
-A miss of a node or a definition draws no guesses. After eight such misses in one view it does, since a loop of look-ups gains by fetching the whole index.
+A miss of a node or a definition draws no guesses, and not the rest of its page. After eight such misses in one view it does, since a loop of look-ups gains by fetching the whole index.
 
 ## Each change by itself
 
@@ -31,8 +31,30 @@ The 1,209,000 parts at 240 ms, on a cold client. Cells are waits for data and me
 | `Lookahead` | 6, 13 | 8, 52 | 5, 12 | 7, 42 | 5, 9.5 |
 | and no guesses from nodes | 6, 13 | 8, 52 | 5, 13 | 7, 42 | 5, 5.9 |
 | nor from the definition | 6, 2.3 | 8, 41 | 5, 2.8 | 7, 31 | 5, 0.1 |
-| and no whole pages | 6, 1.4 | 7, 23 | 5, 2.6 | 6, 17 | 5, 0.2 |
+| and no whole pages in a batch | 6, 1.4 | 7, 23 | 5, 2.6 | 6, 17 | 5, 0.2 |
 | What the query reads, before compression | 1.4 | 23 | 3.3 | 16 | 0.01 |
+
+The tag's figure includes the read-ahead around its part, which varied from 0.1 to 1 MB between runs.
+
+## Before and after
+
+At 240 ms, through a proxy that does not limit bandwidth. Cells are waits and seconds. "Before" is the range of three runs on a machine of 32 cores, with the cases side by side. "After" is one run on four shared cores: the three runs that should have alternated with those passed their time limit. Round trips dominate both.
+
+| Java | 8,060 parts, before | after | 1,209,000 parts, before | after |
+|---|---|---|---|---|
+| 20 zones by one box | 7, 2.4–2.7 | 5, 2.0 | 201–224, 52–61 | 7, 3.0 |
+| The same, with `get` for each part | 9–11, 2.3–2.6 | 10, 2.5 | 215–228, 53–59 | 14, 4.0 |
+| 20 zones by one range | 23, 6.0–6.3 | 4, 1.3 | 34, 9.1–11.5 | 5, 1.6 |
+| One zone by box | 5–6, 1.5–1.8 | 5, 1.5 | 31–32, 8.1–10.9 | 6, 1.7 |
+| A pipe run | 7, 2.0–2.1 | 4, 1.2 | 216–232, 54–61 | 6, 1.9 |
+| 20 boxes in a row | 14, 3.9–4.2 | **24, 6.2** | 289–292, 72–78 | 48, 12.4 |
+| 20 keys in a row | 6–7, 1.9–2.6 | **19, 5.0** | 20–23, 5.8–7.9 | **32, 8.2** |
+
+Earlier runs of the 20 zones by one box took up to 3.2 s. Python, whose queries fetch in growing rounds, took 2.4 and 3.0 s by range on the two ships, and 3.0 and 5.5 s by box.
+
+**Three loops of queries have become slower.** The guesses used to bring all of a small index with the first query, and now each query waits for its own nodes. A batch of nodes draws no guesses however many a view has fetched. Counting those batches towards the eight misses is the next thing to try.
+
+**Not measured:** what fetching single nodes without guesses does to the `tool` workload, what the bolder guesses do to `drift` behind a site node, and how long `site preload` takes for the large ship.
 
 ## Site nodes
 
@@ -48,6 +70,12 @@ The 1,209,000 parts at 240 ms, on a cold client. Cells are waits for data and me
 [Guessing freely behind every site node](../site-nodes.md) had wasted its link, so a warm one still draws few guesses.
 
 `site preload` is an ordinary client that reads through the site node, so the protocol is unchanged. It asks for whole pages, as workstations may.
+
+## What went wrong
+
+At first a single missed node still came with its page. `ColdQueriesTest` passed, and then failed after other changes had been merged: a query with `limit(1)` fetched 5.5 times what it read. Without the pages, an iterator waited once more than that test allows, since a round of four leaves also fetched four branches. Both were fixed in the client.
+
+An independent model tester compared 607 cold queries with a plain list, while leaves were split and nodes killed, and found no wrong answer. That was before those two fixes.
 
 ## Not built
 

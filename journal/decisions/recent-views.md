@@ -42,6 +42,8 @@ Three nodes and the clients shared four cores of a busy machine, with a proxy th
 
 One of the 3,487 recent calls waited for the cluster, a step of the drag on the large ship. Recent redraws made 1.6 to 1.9 requests a second, where `read` made 6 for two frames. Both received about 9 kB a second.
 
+The typed redraw on the large ship is nearly all the box search, which passes about 400 leaves: see [opening a zone](opening-a-zone.md#not-built). In a tight loop it took 1.5 to 2.8 ms of CPU, and 3.0 to 4.8 ms in a session. Python has no editing sessions, and so no drag.
+
 ## What went wrong
 
 An independent model tester ran 7,500 redraws through cuts, lost replies and killed nodes, and found none too old, mixed or behind an own commit. It did find four ways to see a commit that the next recent view then lacked: a session's `offline()` or a `read` that throws, a followed query, the opening of an alternative, and a lock. The first let a `modify` pass without its clash, since a session keeps the newest version shown, and not the last. Each now raises the snapshot's lower bound.

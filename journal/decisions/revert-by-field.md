@@ -19,3 +19,5 @@ Values are compared, and not versions, as in an undo. An independent model teste
 A sum remembers its last 1,000 undos, and beyond them the history's messages are searched. A revert's message names its span, and counts as an undo of every commit in it.
 
 **The names of a save's edits** have a field of their own in the commit's record, which the simulation's audit checks. Before that, commit `2fabd62a` made them the message of a save that had none. It went in without a run of the simulation, whose checker knows each message, and a third of the seeds failed. It was taken out, since it also changes what a program of 0.6.0 reads.
+
+**The object page searches by key** in the browser, since a node knows no types. That repeats the encoding of keys in `tables.js`, and `ObjectPagesTest` holds it against real indexes. Times are left to `keelson query`, since their spellings need Java's parsers.
