@@ -17,7 +17,7 @@ Each figure is from one run. A dash means that only a test shows the change.
 | Members and relays were both the lowest numbers, so each gateway also relayed the feed, or got it a hop late | 5,900 of a gateway's 9,600 messages a second | Members get the feed from the leader | None. The leader sends 7 to 24 more copies |
 | Learners acknowledged every 25 ms | 6,300 a second at a light load, 10,800 at the peak | Every 70 ms if relayed | 3,200 at the light load |
 | A commit on a busy page was previewed to all nodes, which also used up the gateways' share of 8 MB/s | 240 messages | Only to the roster and the leader | 11 |
-| The leader and the gateways compared their delays with idle nodes | 4 of 8 equally late nodes judged themselves slow | They compare with each other, and the rest with the rest. Every node is told the roster | 0 |
+| The leader and the gateways compared their delays with idle nodes | 4 verdicts of slowness among 8 equally late nodes | They compare with each other, and the rest with the rest. Every node is told the roster | 0 |
 | Each change of the list of slow nodes went to all at once | | It waits 1 ms for each node | - |
 | Loads, backups and restores were referred to seven gateways too | | Their connections decline referrals | 238 nodes began their load at 1.6 GB/s |
 | A dialer gave up after 3 s, while a starting node owes four handshakes to each other | Four of 238 nodes took 90 s to join after a restart | 250 ms for each node, from 3 to 10 s | Starting 28 nodes on four cores: 197 dials given up and 46 s, against 738 and 56 s |
