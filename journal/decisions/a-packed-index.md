@@ -39,3 +39,5 @@ The rest is the number of runs that a page draws on. Eight extents of full pages
 |---|---|
 | Merge an extent once its misses have cost as much as the merge | It would spend nothing where nobody reads, and is the next thing to try. It too stops at one run for each tier |
 | Write a page whole after a costly miss | 26 KB to spare three reads, for a page that is then in the page cache, and cold because it is seldom read |
+
+**Not measured:** `aged` and `drift` on a store that is not all in the page cache, and misses during merges. The counts above are calls, each of which is a read of the disk only where the page cache lacks it.
