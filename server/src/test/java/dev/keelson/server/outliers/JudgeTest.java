@@ -120,14 +120,17 @@ class JudgeTest {
   }
 
   @Test
-  void amongFullDisksOnlyOneThatHangsIsConvicted() { Vitals full = new Vitals(1_000, 0, 500, 10, 0, 100_000, 0);
+  void amongFullDisksOnlyOneThatHangsIsConvicted() {
+    Vitals full = new Vitals(1_000, 0, 500, 10, 0, 100_000, 0);
     for (int second = 0; second < 10; second++) {
       judge.onOverload(now);
       review(1_000, new Vitals(1_000, 0, 500, 10, 0, 1_200_000, 0), full, full);
       assertThat(judge.diagnosis()).isNull();
     }
     judge.onOverload(now);
-    review(1_500, new Vitals(1_000, 0, 500, 10, 0, 2_500_000, 0), full, full); assertThat(judge.diagnosis()).isNotNull(); }
+    review(1_500, new Vitals(1_000, 0, 500, 10, 0, 2_500_000, 0), full, full);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
 
   @Test
   void aSlowDiskBesideIdleOnesIsConvictedThoughWritesAreHeldBack() {
