@@ -31,3 +31,5 @@ Another model tester read these.
 | `PageReadTest` | Two cases have a third of the index cache | As strict. Otherwise the smaller indexes would all fit |
 | `SumUndoTest`'s forgotten undo, and `ImportOfManyRoots` | Expected failures became tests of a clear refusal | **The demand is weaker:** both bugs are now stated limits, and neither is fixed. The new tests are exact, and check that nothing changes |
 | `HistoryTest`'s undo that no transaction can hold | It succeeds in parts, where it was refused | As strict for the new behaviour. Its bound on fetched bytes is gone, and `SmallHeapTest` bounds the heap instead |
+| `ReplicaGuardsTest.refusesSnapshotsThatNeedAVersionWhichNoPeerStillHad` | Both peers now say that they lack the version | As strict, and truer to its name. A new case covers a silent second peer |
+| `HistoryTest.oneDeadNodeMakesNoCallFail`, in the simulation | It waits for the horizon to rise before it crashes the node | As strict. The test was wrong: the horizon may rise between `oldest()` and a read there. No assertion, limit or seed changed |
