@@ -1,8 +1,6 @@
 package dev.keelson.protocol;
 
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -385,22 +383,9 @@ public sealed interface Reply {
       long remainingMillis,
       @Nullable String brokenBy) {}
 
-  /**
-   * Sent unasked, beside another answer: pages that several sessions have begun to miss.
-   *
-   * @param gapMillis for each page, how long an average session would take to come by it
-   */
+  /** Sent unasked, after a fetch's answer: pages that many sessions have begun to miss. */
   @Tag(40)
-  record Popular(
-      long[] pages, @Since(value = FormatVersion.V0_7, droppable = true) long[] gapMillis)
-      implements Reply {
-    public Popular only(LongPredicate shown) {
-      int[] kept = IntStream.range(0, pages.length).filter(i -> shown.test(pages[i])).toArray();
-      return new Popular(
-          IntStream.of(kept).mapToLong(i -> pages[i]).toArray(),
-          IntStream.of(kept).mapToLong(i -> gapMillis[i]).toArray());
-    }
-  }
+  record Popular(long[] pages) implements Reply {}
 
   /**
    * Sent unasked: the cluster is overloaded, so for this long the client should run no more updates

@@ -651,7 +651,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           context.count(Counter.SYNC_MICROS, micros);
           context.time(Latency.SYNC, micros);
           sessions.answer(session, call, new Reply.Synced(values.newerThan(request.wanted())));
-          fetches.tellTrends(session);
         });
   }
 
