@@ -40,7 +40,7 @@ Simulated `drift` with four workstations, for each transaction:
 
 `swarm` went from 1.81 waits and 39.0 KB to 1.70 and 37.1 after 300 s, with few changes in its busy area. These pairs but the first three rows also have [plain pulls](the-price-of-a-guess.md#a-pulled-page-is-an-ordinary-miss), which few changes leave little to do.
 
-**A run of a minute or two shows only a third of the gain.** A page must be read twice, far apart, before it is known to last. In OO7 with a cache of a fifth, turning this off gave fewer waits and more bytes, for about the same cost. The workstation's CPU for the 31 looks was not measured.
+**A run of a minute or two shows only a third of the gain.** A page must be read twice, far apart, before it is known to last. In OO7 with a cache of a fifth, turning this off gave fewer waits and more bytes, for about the same cost. The workstation's CPU for the 31 looks was not measured, and the gain has not been confirmed on real processes.
 
 ## What went wrong
 
