@@ -64,7 +64,7 @@ Python's `on_lost_commits` passed its tests, which stood in for the bridge on bo
 | All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
 | Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
 
-The main site's latency was timed apart, on a quiet machine of the same size: the drill's load with and without mirrors in turn, for 12 s after the same warm-up. All six nodes, the workstations and the proxy that delays the link share the machine and its disk.
+The main site's latency was timed apart, on a quiet machine of the same size: the drill's load [with and without mirrors](../measurements/timing-the-drill-with-and-without-mirrors.diff) in turn, for 12 s after the same warm-up. All six nodes, the workstations and the proxy that delays the link share the machine and its disk.
 
 | load | p99 without mirrors, ms | with them | medians | p50 without, and with |
 |---|---|---|---|---|
