@@ -22,6 +22,8 @@ Four types of the API still name internals: two factories, and two default metho
 
 A conflict in a table's index used to name a node. A node does not know its table, so `ConflictAuthors` goes by the first member in its tree, and learns all of that table's roots at once.
 
+**Reads were not timed after these moves.** The one attempt failed on its class path. By reading, a cached read gains no call or allocation, and a transaction that can write makes its `Writer` at once. [Members' slower first reads](../measurements/what-the-codecs-rules-cost.md) were not won back.
+
 ## One loader: not built
 
 The review counted 3,088 lines for copy, import and restore, and proposed one loader with three sources. Read side by side, they share little:
