@@ -52,6 +52,8 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 | Drained old nodes served again | Nobody called them. They now ask the mirrors about revocations, and halt |
 | `status` showed an old site that still served as healthy mirrors, and `--wait` did not wait for mirrors | Both mended |
 
+Python's `on_lost_commits` passed its tests, which stood in for the bridge on both sides, and failed at the first real take-over: the bridge did not list its argument.
+
 ## Measurements
 
 `keelson torture --faults second-site`: three nodes and three mirrors as real processes, 80 ms apart, and 12 workstations that make about 1,000 transfers a second between 20,000 cached objects. Three runs on an otherwise idle 32-core virtual machine:
@@ -62,7 +64,7 @@ Commit numbers skip to a multiple of 10¹², as a restore's do. The skipped rang
 | All workstations commit again after the command | 10 s | 2.4, 2.5 and 2.6 s |
 | Slowest commit in the last switch-over | none lost or failed | 0.84, 0.85 and 0.86 s |
 
-The main site's latency was timed apart, on a quiet machine of the same size: the drill's load with and without mirrors in turn, for 12 s after the same warm-up. All six nodes, the workstations and the proxy that delays the link share the machine and its disk.
+The main site's latency was timed apart, on a quiet machine of the same size: the drill's load [with and without mirrors](../measurements/timing-the-drill-with-and-without-mirrors.diff) in turn, for 12 s after the same warm-up. All six nodes, the workstations and the proxy that delays the link share the machine and its disk.
 
 | load | p99 without mirrors, ms | with them | medians | p50 without, and with |
 |---|---|---|---|---|
