@@ -81,6 +81,8 @@ Under heavy writes it does not stand in either. That guard is by reasoning: in `
 
 ## What is left
 
+- **Near the network's limit, workstations go back and forth.** With `drift` on [six real servers](../measurements/where-the-time-goes.md#alternately-with-060) there were 150 moves a second, against 5 without the rule and up to 19 with timed closures. The rig's caches are tiny, so a move costs nothing there. A real one checks about 2,000 pages.
+  So the gain of reopening at once is **shown only in the simulation.** Next, give the rig real caches, and try a least closure of a few seconds, or smaller steps.
 - A node that is so short of CPU that it limits updates stops all moves, its own too. Under heavy writes only `Judge` then helps.
 - Only the node's own side is measured. A gateway whose path to its workstations alone is slow is not left.
 - A leader that loses a third of its CPU in bursts of under 20 ms stays. Where round trips are far shorter than the bursts, every transaction's p99 is then more than doubled.

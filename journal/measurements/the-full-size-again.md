@@ -62,6 +62,6 @@ The [limits](where-the-time-goes.md#the-limit) are those of six servers, but nea
 - **The load took 22 minutes, at 1.1 GB a second,** where the last took 17. Linking the slices took 3.3 more. It began at 1.6, until learners that heard the leader late were fed directly. That filled the leader's network, which made all late: `status` named 232 nodes as slow, and the leader changed seven times.
   `51897974` keeps such learners behind their relays, but **no load has run on it.**
 - **The leader handed over four times in nine minutes,** each time since its machine woke threads 1.3 to 3.3 ms late. There was no election without a fault. One successor was robbed as well, and in that slot the plan fell behind.
-- **In `drift` each workstation moved about every 45 s,** or 65 a second in all, against 15 in `peak-a` and 10 on six servers. A home slides by half in 50 s, and on this ship its next half lies in another shard, so that fits. Whether these moves pay is not known.
+- **In `drift` each workstation moved about every 45 s,** or 65 a second in all, against 15 in `peak-a` and 10 on six servers. A home slides by half in 50 s, and on this ship its next half lies in another shard, so that fits. Gateways that [close and reopen](../decisions/the-leader-moves-workstations.md#what-is-left) add to it. Whether these moves pay is not known.
 - **After all nodes were killed,** there was a leader in 5 s, and the cluster was healthy in 103. Three nodes of 2 cores took connections but sent no hello for most of that time. We did not find out why.
 - **The destroyed leader** had a successor within 1.5 s. The longest read or update then took about 2.5 s, and a change of the plan 5.8. Its empty replacement copied 18 GB, and counted after 135 s, mostly after the load had ended.

@@ -2,6 +2,8 @@
 
 **The question.** Do the speed changes of 0.7.0 end the backlog of `drift` on six separate servers? [One machine](where-the-round-trips-go.md) cannot offer that load.
 
+[Later runs](where-the-time-goes.md#against-060-at-the-same-time) found no loss while servers have capacity to spare, and still no gain at their limit.
+
 **No gain was shown, and a loss is possible.** Both releases had a backlog in every run of `drift`. The new build had the longer median in all six pairs, and did 12 to 14% less for each server core-second in the three smaller ones.
 The hosts starved some server or workstation machine in every run, and another one each time. In most pairs they took more during the new build's run. So this is a warning and not a measurement.
 

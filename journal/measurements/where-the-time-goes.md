@@ -4,7 +4,7 @@
 Is the build after 0.6.0 [really worse](the-speed-changes-on-separate-servers.md) on separate servers, and are the leader's moves the cause?
 One machine of 32 cores [offers a fifth of that load](where-the-round-trips-go.md). The smallest cluster that offers all of it is six servers and twenty machines for the workstations, each of 8 cores.
 
-**The answers.** The time goes to the servers' network, which charges for each message, and to waiting for CPU that the hosts took. The new build is better than 0.6.0, and [its moves help](#against-060-at-the-same-time) unless the other gateways are nearly full.
+**The answers.** The time goes to the servers' network, which charges for each message, and to waiting for CPU that the hosts took. With capacity to spare, the new build is [better than 0.6.0, and its moves help](#against-060-at-the-same-time). With `drift` at the limit of six servers, [it is no better, and ships more bytes](#after-the-speed-changes).
 
 ## The limit
 
@@ -92,3 +92,67 @@ There were six servers and ten machines for the workstations, with a bare round 
 ## After the speed changes
 
 **The question.** What do the changes since `27213603` do to that table, and how does the result compare with 0.6.0? That needs two clusters like the first, one for `drift` and one for the peaks, and their servers together for twelve.
+
+**The answer.** `peak-a` and `peak-b` have shorter medians than with 0.6.0. **`drift` is no better, and was worse in both pairs:** six servers' networks are still full, and it ships more bytes.
+The build is `f4716694`. Its priced guesses were taken back after these runs, and **the build without them has not run on separate servers.** Nor have twelve servers, since the time went to `drift`.
+
+### Alternately with 0.6.0
+
+Each cell has a run's two slots of 20 s, at 40,000 offered, and the first is on cold workstations. Rows are in the order in which they ran, and all checks passed. `drift` had 18 machines for the workstations, and the peaks 16.
+The bare round trip was 2.7 to 3.4 ms in `peak-a`. In `peak-b` and `drift` the load itself raised it to 6 to 10, so **those times show little.** There are fewer than three pairs of each.
+
+| workload | build | carried | read | update | the plan | server cores |
+|---|---|---|---|---|---|---|
+| `peak-a` | new | all | 15.9/151, 12.1/40 | 28/210, 20/69 | 60/1,425, 32/79 | 6.6, 5.2 |
+| | 0.6.0 | all | 17.1/45, 13.6/42 | 27/110, 21/71 | 44/991, 36/93 | 6.5, 5.8 |
+| | new | all | 14.4/51, 14.7/56 | 25/92, 28/114 | 41/138, 50/274 | 5.9, 5.3 |
+| | 0.6.0 | all | 20.5/98, 15.6/79 | 35/193, 27/129 | 169/2,867, 54/234 | 6.3, 5.8 |
+| `peak-b` | new | 36,700, 35,232 | | 175/5,046, 161/3,244 | 10,486/18,088, 234/2,605 | 14.1, 15.7 |
+| | 0.6.0 | 36,031, 35,870 | | 412/5,341, 272/3,015 | 3,965/9,175, 1,155/4,850 | 15.7, 15.1 |
+
+| `drift` | earlier runs on its ship | carried | read, p50 | its p99, in s | requests | fetch waits | KB received | moves a second |
+|---|---|---|---|---|---|---|---|---|
+| New | 0 | 37,516, 36,942 | 57, 60 | 20, 19 | 2.54, 2.95 | 0.64, 0.87 | 27, 37 | 138, 152 |
+| 0.6.0 | 0 | 38,985, 39,547 | 35, 45 | 18, 5.7 | 2.40, 2.75 | 0.85, 1.08 | 23, 29 | 99, 5 |
+| New, without moves off slow gateways | 2 | 39,405, 35,285 | 57, 64 | 4.5, 17 | 2.82, 3.28 | 0.90, 1.14 | 26, 39 | 102, 5 |
+| Those servers, with clients of 0.6.0 | 3 | 37,560, 35,413 | 80, 86 | 13, 23 | 3.32, 3.64 | 1.68, 1.82 | 26, 35 | 100, 5 |
+| Those, with new clients that stop guessing sooner | 4 | 36,113, 34,075 | 150, 72 | 21, 26 | 3.16, 3.51 | 1.30, 1.46 | 25, 36 | 101, 7 |
+| 0.6.0 | 1 | 39,804, 34,636 | 44, 60 | 7.3, 27 | 2.69, 3.18 | 1.09, 1.36 | 23, 32 | 104, 5 |
+
+A second run of the new build was stopped before it reported, to make time for the switches. In the first pair the hosts took 6 to 9% of the servers' CPU from the new build, and 1 to 2% from 0.6.0.
+
+- **We guessed wrong twice.** We blamed the moves, and then the guesses, but neither switch restored the first figures of 0.6.0. Then 0.6.0 did not either. A ship seems to age with each run of `drift`, whose added parts lie on other pages. **Compare only on freshly loaded ships.**
+- **The new build ships 12 to 27% more bytes in both pairs,** for 16 to 25% fewer waits. `27213603` shipped as many on other machines, so the cause may be older than the priced guesses. It is not found.
+- **Near the limit the leader moves workstations back and forth.** Gateways swung between 87 and 806 sessions, and pages served from memory rose sixfold, as caches were checked. No gain or loss from that could be shown.
+
+### The table again
+
+The new build's first slot of `drift`, as above, and the second slots of its first `peak-a` and `peak-b`.
+
+| | `drift` | `peak-a` | `peak-b` |
+|---|---|---|---|
+| Carried a second | 37,516 | 40,050 | 35,232, and 3,800 refused |
+| The plan's changes a second | 24 | 51 | 42 |
+| Median read and update, against the limit | 9.5 and 10 times | 2.8 and 2.4 times | 18 times |
+| Bare round trip from a workstation | 7.4/35 | 2.7/8 | 6.3/27 |
+| Requests, and KB that nodes send, a transaction | 2.54, 32 | 1.26, 3.3 | 1.96, 11.9 |
+| µs of a tunnel a transaction, against the least | 115, 2.0 times | 88, 3.5 times | 115, 3.2 times |
+| µs of the nodes' CPU a transaction | 307 | 129 | 445 |
+| **The workstation machines:** the median one, 90%, the last | | | |
+| Their median read, or update in `peak-b` | 45, 602, 7,700 | 11, 14, 18 | 159, 178, 190 |
+| Their p99 | 257, 12,648, 25,297 | 30, 52, 72 | 3,129, 3,523, 3,768 |
+| **Servers' cores, in %:** computing, sending, disk, stolen, idle | 20, 24, 1, 9, 46 | 9, 23, 1, 2, 65 | 22, 31, 3, 4, 39 |
+| The busiest tunnel thread, in % | 85 | 65 | 76 |
+| **Workstations' cores,** the same | 59, 17, 0, 8, 15 | 20, 13, 0, 10, 56 | 33, 16, 0, 7, 44 |
+| **A median read waits for** | read index 35, misses 9, refresh 4.4, CPU 6.7 | read index 10.6, refresh 0.6, CPU 0.9 | |
+| **A median update** | commit 60, misses 12, reservation 5, new pages 5 | commit 19 | commit 62, admission 53, reservation 19, lost commits 14 |
+| **A change of the plan,** once it has a lane | reservation 1,044, commit 375 | 8, 23 | 95, 133 |
+
+In `drift` the last four machines were short of CPU: three lost 1.5 to 3 cores to their hosts, and one used 7.4 of its 8. In `peak-a` the last three lost 1.4 to 3.2. In `peak-b` all waited alike, for the servers.
+
+## What stands in the way
+
+- **`drift` needs 72% of six tunnels, and its busiest is at 85%.** Every hop then takes 11 to 20 ms, where an idle one takes 2. Its 2.5 requests and 32 KB must come down toward 1.7 and 14. [With 14 gateways](the-full-size-again.md) it has a median of 20 ms, and nobody falls behind.
+- **`peak-a` is within three times the limit.** What remains is two round trips that the load stretches from 2 ms to about 3, and the waits for rounds and threads between them.
+- **`peak-b` sends 1.4 commits and 0.3 reservations for each transaction.** Lost attempts and the plan fill the network that they wait for.
+- **The load generator needs more machines.** At 2.2 to 2.6 ms of CPU a transaction, 18 are too few for `drift`, and their backlogs set its p99.
