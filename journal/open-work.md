@@ -2,49 +2,43 @@
 
 What Keelson still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
 
-| area | built | missed, or not begun |
-|---|---|---|
-| The peak | [A sequencer of its own](a-leader-that-only-orders.md), staged batches, even load, [the window](commit-window.md), [rounds](rounds-of-the-log.md), [fail-over](quick-fail-over.md), [lapsed locks](lapsed-locks.md) | `peak-b` [has no slack on six servers](the-peak-on-quiet-servers.md), and twelve end at 55,000. [All goals for servers' CPU](peak-goals.md). 24 servers, and [simpler bulk commits](bulk-turns.md) |
-| Changes and hot objects | [Pulled](pulled-pages.md) and [busy pages](busy-pages.md), the gateway's table, the three cliffs. The plan keeps its rate up to capacity | The tails of `drift`, `crowd` and `swarm` on separate machines, and typed runs there. Bytes are 1.5 to 1.7 times the needed in `drift`. There are no fewer mechanisms than before |
-| Size | The history's horizon in the ledger, [no growth](no-growth.md), backups in parts, parallel import, the hour's run, [both trials](trials-of-size.md) | Import's rate, restore's growth, bytes to disk and cold misses: see [the table](size-goals.md). The trials missed the limits, and were not repeated with [enough machines for the load](the-load-was-the-bottleneck.md) |
-| Distant offices | [Site nodes](site-nodes.md), and [a bounded share for slow updates](a-third-for-slow-updates.md). [The trial](sites-on-separate-machines.md#the-third-try) was carried at 40,000 | The distant p99 and the plan's are over two long round trips |
-| Tools | [All of the features](a-cad-tools-checklist.md), and [`tool`'s tail](the-tail-of-tool.md) | Crowds on one sum or on rising keys lose over one attempt in twenty. A raw `overwrite` reads one cached root, also without tables |
-| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C# |
-| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | Three rounds of figures exist only for `peak-a`, and the follower and import were not timed after their last changes. `Placer` and `Tx` are still too large. The client's `txn` and `cache` have circles of classes |
+## First
 
-## Next
+1. **A take-over can lose baselines and history,** if it comes after a long outage of the link, while the mirrors still fetch their history. The README lists it. The command's warning has not run on real processes.
+2. **Whether `drift` is worse than in 0.6.0 at the limit of six servers.** [In two pairs](measurements/where-the-time-goes.md) it shipped 12 to 27% more bytes, and had longer medians. The [priced guesses](decisions/the-price-of-a-guess.md) were taken out on that suspicion, which was not confirmed, and the build without them has not run on separate servers.
+   The leader also moved 150 workstations a second there. Compare only on freshly loaded ships, and with 20 or more machines for the workstations.
+3. **Whether a core does less.** The only long pair of `peak-b` gave [3,168 against 3,493](decisions/fewer-cold-lines.md), on a starved host. Warm reads, and the cost of areas to other clients, were not timed. Nor was `tool` since [queries fetch only their nodes](decisions/opening-a-zone.md), which made three loops of distant queries slower.
 
-No goal for speed is shown to be met. The first changes are in, but most were timed only together, locally or in the simulation, since hosts were starved in most runs. So measure first, on a quiet host:
+## The main job
 
-1. **Whether anything got worse.** [On separate servers](measurements/the-speed-changes-on-separate-servers.md) the new build did worse than 0.6.0 in six pairs of six: it carried less at 40,000, and did 12 to 14% less for each core at 26,000. The hosts were starved, more so in its runs, and moves have been limited since. Workstations that are [moved](decisions/the-leader-moves-workstations.md) away from their data are the suspect, and the load on gateways was far less even. Take the moves out if a quiet run confirms that. With [races](decisions/quick-updates-race.md), the plan got fewer changes in starved runs of `peak-b`, and a light `crowd` had slower hot writes in one run.
-2. **One run that never reported.** It was the last of six that [timed the changes together](measurements/the-first-speed-changes-together.md), and a hang is not ruled out.
-3. **Each change by itself,** and `tool`, `storm`, `silent` and `spiral`. Also the main site's p99 with and without [mirrors](decisions/a-second-site.md).
+[Where the time goes](measurements/where-the-time-goes.md) has the tables, and what stands in the way. The limit is each server's network: 23 µs for an exchange, and 1.25 for a KB.
 
-Then the backlogs. On separate servers the network fills, with workstations' requests and bytes:
+| goal | where it stands |
+|---|---|
+| No backlog at 40,000 a second | Missed in `drift` and `peak-b` on six servers. With 14 gateways nobody fell behind in `drift`, but its p99 was 227 ms. Twelve servers, `swarm`, `crowd` and `tool` were not run on separate machines |
+| 1.6 and 2.2 requests | Missed. By [the counts](measurements/where-the-bytes-go.md), fewer than about 2.0 would cost more in bytes than they save. Overflow pages in a gateway's answer are the best lead |
+| The plan | [Lagging workstations](decisions/workstations-that-lag.md) no longer hold the others up, and [a late leader](decisions/a-late-leader-hands-over.md) hands over. It still starves once the network is full |
+| A lost leader costs 1 s | Missed: 2.5 s for reads and 5.8 for the plan, at the peak on 238 nodes. Not traced |
+| One admission rule | [Two designs lost](decisions/one-admission-rule.md) |
+| 1.6 and 3.5 times Valkey | Missed, and Valkey was not run again. [Over half of `peak-a`](measurements/a-servers-cpu-by-thread.md) is the kernel's sockets and the log |
+| 1.5 TB | [Carried, with right answers](measurements/the-full-size-again.md), but not without a backlog. No load has run since the leader's relays were mended. Nodes that only store cost four fifths of the CPU |
+| A returning node | It counts in 14 to 21 s, but p99 rises 5 to 11 times |
+| Cold reads | [3.4 reads a miss](decisions/a-packed-index.md), from 5.4. Not measured in a whole cluster |
+| Restores | Unchanged, at 220 to 260 MB a second on one shared disk |
 
-1. [Why each request is sent](measurements/why-each-request-is-sent.md) has their bounds. Let a gateway add a page's overflow pages to its answer, and allocate pages ahead.
-2. The plan's acknowledgement still waits for its readers, and a starved workstation holds its writers up.
-3. One admission rule is not built. [Each limiter](measurements/each-limiter-switched-off.md) is listed.
-4. A returning node [counts sooner](decisions/catching-up-without-fetching-twice.md), but p99 still rises fivefold. The [roster of gateways](decisions/a-roster-of-gateways.md) has not run on real processes, and the 1.5 TB trial is not repeated.
+## The rest
 
-Then cost. [The commit path on twelve nodes](measurements/the-commit-path-on-twelve-nodes.md) has its next steps. Every node still stores a record of each commit. Until `upgrade finish` a staged commit takes one more hop, since the messages of 0.6.0 are not converted to rounds. Copyable history files, a cheaper log, restores, typed reads and the client's hand-off between threads are untouched.
-
-Correctness:
-
-- The record of all promises under faults has not been repeated on 0.7.0, and its list has neither the new rules of editing nor the take-over.
-- Torture runs on overloaded cores still have calls that time out, [as one of ten seeds did](measurements/ten-torture-seeds.md). None was traced, and none lost anything. Ten new seeds are due on an idle machine.
-- [The second test of editing](measurements/second-independent-test-of-editing.md) found seven more silent losses, which are fixed. It did not try rollbacks, imports, offline edits or clients of 0.6.0.
-- The second site met the speed changes only in its author's runs. Several of its fixes, and three rules of catching up, have no test.
-- [Some tests changed](measurements/tests-that-changed.md), and a lost `CommitResult` is no longer scripted. `FullLinksAndDisksTest.theDisksAreFull` failed on one commit and passes again without a fix, so its rate may have risen.
-- `SmallHeapTest.memoryStaysBoundedUnderOtherCollectors` ran out of memory once, on overloaded cores.
+- **The second site** meets its figures, [but for one pair's p99](decisions/a-second-site.md). No take-over is possible while mirrors copy and one is down, which has no test. Its `salvage` may rest on an incidental checkpoint.
+- **Areas** are built and [independently tested](measurements/independent-test-of-areas.md). [What is open](decisions/areas.md#open).
+- **The daily tools** are all built. Python's box query on a large ship takes 5.5 s from afar, against 3.
+- **The client's layers** [stand](decisions/the-clients-layers.md). The code of 0.6.0 is about 1,700 lines longer, not 4,000 shorter. There are still three loaders, not all scripts pass on 50 seeds, and `test-fast` took over three minutes on four busy cores.
+- **The checks.** [The record](measurements/independent-test-of-the-record.md) says which code it covered. Ten torture seeds and 10,000 simulation seeds are due on the final code. [Some tests changed](measurements/tests-that-changed.md).
+- `SmallHeapTest.memoryStaysBoundedUnderOtherCollectors` has twice run out of memory on overloaded cores.
 - A lasting read error in an index or the log stops a node, and is not repaired from its peers.
-- The known issues on offline reads, a full stack and busy carriers are untouched.
-- **[An undo in parts](decisions/an-undo-in-parts.md) is built, and is not in the product.** An independent model tester found two wrong results in it.
+- A node's TLS library ends a connection after 32 key updates in a row. That is among the known costs, and has no test.
+- The known issues on offline reads, a full stack and busy carriers are untouched. So are those on starved nodes, sums and distant updates.
+- The README is over its 900 words, and the manual over its 20,000.
 - The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
-
-The client's layers: [the split](decisions/splitting-tx-session-and-cache.md) lists what still gets a whole `Tx` or `Cache`. Tables still lie beneath transactions, there are still three loaders, and the shipped code has grown.
-
-The daily tools: [queries, spreadsheets](decisions/a-spreadsheet-that-comes-back.md) and [reverts](decisions/revert-by-field.md) are built. A view of stated age, opening a zone from afar, the object page's search and the names of a save's edits are not. Areas are not begun.
 
 ## Leads
 
