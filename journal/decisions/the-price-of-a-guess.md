@@ -1,6 +1,6 @@
 # The price of a guess
 
-**Only [plain pulls](#a-pulled-page-is-an-ordinary-miss) hold. The priced guesses [lost on separate servers](#why-it-was-taken-back), and are kept as [a diff](the-price-of-a-guess.diff).** They judged a guess by its bytes against the wait that it saves, and in finer classes.
+**Only [plain pulls](#a-pulled-page-is-an-ordinary-miss) hold. The priced guesses [showed no gain on separate servers](#why-it-was-taken-back), and are kept as [a diff](the-price-of-a-guess.diff).** They judged a guess by its bytes against the wait that it saves, and in finer classes.
 In the simulation `swarm` received a fifth less, and `drift` waited a tenth less for as many more bytes. The goals of 1.6 and 2.2 requests are missed, and by [our estimate](../measurements/where-the-bytes-go.md) the first cannot pay.
 
 Figures are from [the census](../measurements/where-the-bytes-go.md#method), for each transaction, and one run each. *Cost* is 17 KB for each wait, plus the bytes.
@@ -46,17 +46,18 @@ So in `drift` the new guesses cost the network 2 or 3% more, and shorten the mea
 
 ## Why it was taken back
 
-`drift` at 40,000 a second on six separate servers, whose network was the limit. Each cell has two slots in a row, of one run. The new build also had all other changes of 0.7.0, so this does not single out the guesses.
+`drift` at 40,000 a second on six separate servers, whose network was the limit. Each cell has two slots in a row, of one run. The new build also had all other changes of 0.7.0, so **the guesses are not proven to be the cause.** `27213603` had received 27 and 37 KB without them, on other machines. They went because nothing showed them to be better, and the build without them was not measured there.
 
 | | carried | requests | fetch waits | KB | read, p50 in ms |
 |---|---|---|---|---|---|
 | 0.6.0 | 39,000, 39,500 | 2.40, 2.75 | 0.85, 1.08 | 23, 29 | 35, 45 |
 | With the priced guesses | 37,500, 36,900 | 2.54, 2.95 | 0.64, 0.87 | 27, 37 | 57, 60 |
-| and without the leader's moves | 39,400, 35,300 | 2.82, 3.28 | | 26, 39 | 57, 64 |
+| 0.6.0, on a ship that an earlier run has aged | 39,800, 34,600 | 2.69, 3.18 | 1.09, 1.36 | 23, 32 | 44, 60 |
+| With the priced guesses and without the leader's moves, on such a ship | 39,400, 35,300 | 2.82, 3.28 | | 26, 39 | 57, 64 |
 
-The waits fell as the simulation said, and the bytes rose as much or more. **Our mistake was to accept an equal cost for a shorter wait.** On a full network the wait is the queue, which any further byte lengthens.
+The waits fell as the simulation said, and the bytes rose as much or more. Accepting an equal cost for a shorter wait was probably a mistake, since on a full network the wait is the queue.
 We had counted on a queueing client to stop guessing, and had not tried that with a full gateway. We had also counted guesses as free of packets, though one leaves in its own packet once the read index takes over 15 ms.
-No back-off was measured. What did well in `swarm` came from the accounts for runs and the shorter time to earn, and could be tried alone, without the further popular pages.
+An early back-off, on a still older ship, did not help. What did well in `swarm` came from the accounts for runs and the shorter time to earn, and could be tried alone, without the further popular pages.
 
 ## A pulled page is an ordinary miss
 
