@@ -27,6 +27,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [A second site catches up in two groups](decisions/catching-up-in-two-groups.md)
 - [Catching up without fetching twice](decisions/catching-up-without-fetching-twice.md)
 - [Keelson finds dead links itself](decisions/dead-links.md)
+- [Fewer cold lines for each request, and a page cache that stops growing](decisions/fewer-cold-lines.md)
 - [Guesses and `Forget`s share requests and packets](decisions/guesses-share-packets.md)
 - [Keys come only from stored bytes, and `get` refuses a member that shows another](decisions/keys-come-from-stored-bytes.md)
 - [A redo keeps an id only for a key](decisions/keys-for-new-objects.md)
@@ -79,6 +80,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 - [A frozen leader, and an update's hops](measurements/a-frozen-leader-and-an-updates-hops.md)
 - [A restart at four fifths of capacity, in 0.6.0](measurements/a-restart-at-four-fifths.md)
+- [A server's CPU, by thread and by stage](measurements/a-servers-cpu-by-thread.md)
 - [A workstation's CPU in `drift`](measurements/a-workstations-cpu-in-drift.md)
 - [The limiters, and three of them switched off](measurements/each-limiter-switched-off.md)
 - [Hops between loaded nodes](measurements/hops-between-loaded-nodes.md)
@@ -88,6 +90,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 - [An independent test of large undos](measurements/independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](measurements/independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](measurements/independent-test-of-the-daily-tools.md)
+- [The record of 0.7.0 under faults](measurements/independent-test-of-the-record.md)
 - [An independent test of the second site](measurements/independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](measurements/independent-test-of-the-speed-changes.md)
 - [An independent test of recent views, cold queries and the object page](measurements/independent-test-of-views-and-queries.md)

@@ -34,6 +34,7 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 - **The client's layers** [stand](decisions/the-clients-layers.md). The code of 0.6.0 is about 1,700 lines longer, not 4,000 shorter. There are still three loaders, not all scripts pass on 50 seeds, and `test-fast` took over three minutes on four busy cores.
 - **The checks.** [The record](measurements/independent-test-of-the-record.md) says which code it covered. Ten torture seeds and 10,000 simulation seeds are due on the final code. [Some tests changed](measurements/tests-that-changed.md).
 - `SmallHeapTest.memoryStaysBoundedUnderOtherCollectors` has twice run out of memory on overloaded cores.
+- **A slow spell switches off `aged`'s guesses,** and each part then becomes a request. The fix went out with the priced guesses, and the fault has no test.
 - A lasting read error in an index or the log stops a node, and is not repaired from its peers.
 - A node's TLS library ends a connection after 32 key updates in a row. That is among the known costs, and has no test.
 - The known issues on offline reads, a full stack and busy carriers are untouched. So are those on starved nodes, sums and distant updates.
