@@ -17,18 +17,18 @@ The scenes `upgrade` and `mirrors` are [new](../../rigs/audit/README.md). Each r
 | `mirrors` | ce015b22 | Twelve calls with that timeout failed, eleven of them in switch-overs, which may hold commits for 4 s. The run tried no copy of a saved session |
 | `six` | 59a60a72 | 1,310 calls of the flood returned late, which is a known issue on four cores |
 
-No `read` or `update` with the default timeout failed beside a single fault. The scenes `three`, `site`, `history` and `releases`, and the power cuts, were not run.
+No `read` or `update` with the default timeout failed beside a single fault. The product changed once more after ccc084c4, in how clients read ahead, and none of this ran on that. The scenes `three`, `site`, `history` and `releases`, and the power cuts, were not run.
 
 ## Take-overs
 
 The audit cannot follow a take-over, so a program of its own did. Three clients wrote, read, read offline and in the past, awaited the second site, named baselines, and saved sessions from files and an alternative.
 Each value was checked against the history of its era, and each save against the value that it rested on. The sites were 60 to 240 ms apart. After each take-over the old site was wiped, and became the mirror.
 
-Some twenty take-overs followed an upgrade from 0.6.0, cut links, wiped and lagging mirrors, full disks at either site, an old site that stayed alive, and outages that outlasted the leader's log. Every read and save was right in the runs that reached their final check.
+Some twenty take-overs followed an upgrade from 0.6.0, cut links, wiped and lagging mirrors, full disks at either site, an old site that stayed alive, and outages that outlasted the leader's log. No read or save was found wrong. Four runs ended before their final check, and that of the first find below printed only 40 of its 88 complaints.
 
 | find | kind | state |
 |---|---|---|
-| One mirror was down, one lagged, and the third restarted on a disk from 5 s earlier. The take-over lost 88 commits that `awaitSecondSite` had confirmed | lost data | It refuses now. Rerun |
+| One mirror was down, one lagged, and the third restarted on a disk from 5 s earlier. The take-over lost at least 40 commits that `awaitSecondSite` had confirmed | lost data | It refuses now. Rerun |
 | After a long outage, one mirror had copied the objects and was fetching history. The take-over left three baselines unreadable, and the history began after the outage | lost data | A known issue, and the command warns. Not rerun |
 | Wiped mirrors took up to 78 s to fetch five minutes' history of a database of 1 MB | slow recovery | Open |
 | After a switch-over, a new client with only the old site's addresses cannot connect, though those nodes are up | needless refusal | Open. The manual says to give both |
@@ -45,6 +45,9 @@ Some twenty take-overs followed an upgrade from 0.6.0, cut links, wiped and lagg
 | 88002 | 5 | 11a8c67d | 2 | 78,731 | 0 | 0 |
 | 88003 | 3 | 4812b6b7 | 11 | 52,715 | 0 | 0 |
 | 88004 | 5 | 59a60a72 | 1 | 21,112 | 0 | **7** |
+| 88005 | 3, without epoll | 59a60a72 | 9 | 24,478 | 0 | 0 |
+| 88006 | 5 | 59a60a72 | 4 | 17,759 | 0 | 0 |
+| 88007 | 3 | ccc084c4 | 1 | 17,787 | 0 | 0 |
 
 Each violation is an error at the desk whose calls give up after 4 s, while the cores had under 3% to spare. The clients' records show what they waited for:
 
@@ -58,8 +61,8 @@ Each violation is an error at the desk whose calls give up after 4 s, while the 
 | product of | workstations | worst wait | p99 of reads, before and from 5 s after | the same for the deck plan |
 |---|---|---|---|---|
 | 27213603 | 50 | 1.5 s | 29 and 45 ms | 47 and 557 ms |
-| 8986f5a9 | 50 | 1.0 s | 32 and 47 ms | 61 and 623 ms |
-| 8986f5a9 | 100 | 10.6 s | 49 and 139 ms | 111 and 8,389 ms |
+| c843c83c | 50 | 1.0 s | 32 and 47 ms | 61 and 623 ms |
+| c843c83c | 100 | 10.6 s | 49 and 139 ms | 111 and 8,389 ms |
 
 At 100 the restarting node shared four nearly full cores, and three changes of the plan starved.
 

@@ -33,3 +33,4 @@ Another model tester read these.
 | `HistoryTest`'s undo that no transaction can hold | It succeeds in parts, where it was refused | As strict for the new behaviour. Its bound on fetched bytes is gone, and `SmallHeapTest` bounds the heap instead |
 | `ReplicaGuardsTest.refusesSnapshotsThatNeedAVersionWhichNoPeerStillHad` | Both peers now say that they lack the version | As strict, and truer to its name. A new case covers a silent second peer |
 | `HistoryTest.oneDeadNodeMakesNoCallFail`, in the simulation | It waits for the horizon to rise before it crashes the node | As strict. The test was wrong: the horizon may rise between `oldest()` and a read there. No assertion, limit or seed changed |
+| `JudgeTest.amongFullDisksOnlyOneThatHangsIsConvicted` | Its peers' disks are now slow too, and a new case convicts a slow disk beside idle ones | As strict for the corrected rule. The old case contradicted its own name, and the two cases pin both sides |
