@@ -1,6 +1,8 @@
 package dev.keelson.protocol;
 
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -383,9 +385,22 @@ public sealed interface Reply {
       long remainingMillis,
       @Nullable String brokenBy) {}
 
-  /** Sent unasked, after a fetch's answer: pages that many sessions have begun to miss. */
+  /**
+   * Sent unasked, beside another answer: pages that several sessions have begun to miss.
+   *
+   * @param gapMillis for each page, how long an average session would take to come by it
+   */
   @Tag(40)
-  record Popular(long[] pages) implements Reply {}
+  record Popular(
+      long[] pages, @Since(value = FormatVersion.V0_7, droppable = true) long[] gapMillis)
+      implements Reply {
+    public Popular only(LongPredicate shown) {
+      int[] kept = IntStream.range(0, pages.length).filter(i -> shown.test(pages[i])).toArray();
+      return new Popular(
+          IntStream.of(kept).mapToLong(i -> pages[i]).toArray(),
+          IntStream.of(kept).mapToLong(i -> gapMillis[i]).toArray());
+    }
+  }
 
   /**
    * Sent unasked: the cluster is overloaded, so for this long the client should run no more updates

@@ -34,11 +34,13 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
   private final List<Version> versions;
   private final byte @Nullable [] block;
   private final int expandedBytes;
+  private int compressedBytes;
 
   private VersionList(List<Version> versions, byte @Nullable [] block, int expandedBytes) {
     this.versions = versions;
     this.block = block;
     this.expandedBytes = expandedBytes;
+    this.compressedBytes = block == null ? 0 : block.length;
   }
 
   /** These versions, compressed only if they already are. */
@@ -55,9 +57,9 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
     return new VersionList(versions, block, size);
   }
 
-  /** The size of the compressed form, or 0 if it has none. */
+  /** The size of the compressed form that it has or came in, or 0 if there is none. */
   public int compressedBytes() {
-    return block == null ? 0 : block.length;
+    return compressedBytes;
   }
 
   @Override
@@ -82,8 +84,13 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
 
   static VersionList read(Input in) {
     int length = in.readBelow(MAX_EXPANDED_BYTES + 1);
-    Input plain = length == 0 ? in : new Input(Lz4Block.expand(in.readBytes(), length), 0, length);
-    return of(readPlain(plain));
+    if (length == 0) {
+      return of(readPlain(in));
+    }
+    byte[] block = in.readBytes();
+    VersionList list = of(readPlain(new Input(Lz4Block.expand(block, length), 0, length)));
+    list.compressedBytes = block.length;
+    return list;
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.

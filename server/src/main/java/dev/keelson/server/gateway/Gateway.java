@@ -651,6 +651,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           context.count(Counter.SYNC_MICROS, micros);
           context.time(Latency.SYNC, micros);
           sessions.answer(session, call, new Reply.Synced(values.newerThan(request.wanted())));
+          fetches.tellTrends(session);
         });
   }
 

@@ -55,8 +55,7 @@ final class RestrictedLink implements ClientLink {
           ifReadable(
               granted.deferred().stream().mapToLong(deferred -> deferred.write().id()),
               new Reply.Granted(readable(granted.wanted()), granted.number(), granted.deferred()));
-      case Reply.Popular(long[] pages) ->
-          new Reply.Popular(Arrays.stream(pages).filter(rights()::mayRead).toArray());
+      case Reply.Popular news -> news.only(rights()::mayRead);
       case Reply.Pages pages ->
           ifReadable(pages.pages().stream().mapToLong(image -> Ids.of(image.page(), 0)), reply);
       case Reply.Scanned(List<Version> versions, long nextId)

@@ -7,11 +7,21 @@ final class Distance {
   /** The first calls are slow anywhere, since they connect and load classes. */
   private static final int FIRST_SAMPLES = 4;
 
-  /** A wait is worth a wasted page for each this much of the round trip. */
-  private static final long NANOS_A_PAGE = 2_000_000;
+  /**
+   * What a wait is worth nearby. Its request alone costs a full network as much as 18 KB. See
+   * journal/decisions/the-price-of-a-guess.md.
+   */
+  private static final int NEAR_WAIT_BYTES = 28 << 10;
 
-  static final int MIN_WORTH = 3;
-  private static final int MAX_WORTH = 16;
+  /** Beyond this round trip, each step of distance makes a wait worth so many more bytes. */
+  private static final long NEAR_NANOS = 6_000_000;
+
+  private static final long NANOS_A_STEP = 2_000_000;
+  private static final int BYTES_A_STEP = 28 << 10;
+  private static final int MAX_STEPS = 13;
+
+  /** The weight of one page in the mean size of all. */
+  private static final double PAGE_WEIGHT = 1.0 / 16;
 
   /** What an answer may take beyond its round trips before that is a sign of a queue. */
   private static final long SLACK_NANOS = 5_000_000;
@@ -49,6 +59,7 @@ final class Distance {
   private volatile int lateAnswers;
 
   private double windowPages = FIRST_WINDOW_PAGES;
+  private double pageBytes = 16 << 10;
   private volatile boolean hasSite;
 
   /** With a site node most waits are short, and a wrong guess takes the long link's bytes. */
@@ -90,9 +101,23 @@ final class Distance {
     return 2 * usualNanos + SLACK_NANOS;
   }
 
-  /** How many guesses are worth fetching to save one wait. */
-  int worthOfAWait() {
-    return hasSite ? MIN_WORTH : Math.clamp(roundTripNanos / NANOS_A_PAGE, MIN_WORTH, MAX_WORTH);
+  /** How far away the gateway is, from 0 for nearby. */
+  int steps() {
+    return hasSite ? 0 : Math.clamp((roundTripNanos - NEAR_NANOS) / NANOS_A_STEP, 0, MAX_STEPS);
+  }
+
+  /** How many bytes are worth wasting to save one wait. */
+  int bytesOfAWait() {
+    return NEAR_WAIT_BYTES + BYTES_A_STEP * steps();
+  }
+
+  /** The size of a whole page as it travels. */
+  double pageBytes() {
+    return pageBytes;
+  }
+
+  void onPage(long bytes) {
+    pageBytes += PAGE_WEIGHT * (bytes - pageBytes);
   }
 
   /** How many guessed pages may be in flight, which is what a real fetch can be stuck behind. */

@@ -322,7 +322,7 @@ final class GuessSender {
     return call.guesses.stream().filter(guess -> guess.state == State.SENT).toList();
   }
 
-  private static long sizeOf(PageImage image) {
+  static long sizeOf(PageImage image) {
     long bytes = OVERHEAD_BYTES;
     for (Version version : image.versions()) {
       bytes += 2 * Long.BYTES + version.bytes().length;

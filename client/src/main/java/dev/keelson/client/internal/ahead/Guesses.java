@@ -12,14 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The guesses that have not come true yet, at most one for a page, and their sources' accounts. */
 final class Guesses {
+
   private static final int MAX_NOTED_A_SOURCE = 256;
   private static final int MAX_PAID = 4096;
-
-  /**
-   * A guess that is read later than this was made too soon, and only gets its cost back. Otherwise
-   * each that came true would pay for several more, ever further ahead of the reader.
-   */
-  private static final int TIMELY_TRANSACTIONS = 32;
 
   private final Map<Long, Guess> byPage = new HashMap<>();
 
@@ -75,14 +70,15 @@ final class Guesses {
         }
         return guess;
       }
+      boolean canPay = source.canPay();
       boolean isNew = !guess.sources.contains(source);
       if (isNew) {
         guess.sources.add(source);
+        source.charge();
       }
-      if (source.canPay()) {
+      if (canPay) {
         pay(source, guess);
       } else if (isNew) {
-        source.charge();
         guess.siblings = unpaid;
         unpaid.add(guess);
         note(source, guess);
@@ -103,7 +99,6 @@ final class Guesses {
     }
 
     private void pay(Source source, Guess guess) {
-      source.charge();
       guess.state = State.QUEUED;
       guess.imminent = source.isImminent();
       guess.siblings = List.of();
@@ -132,8 +127,7 @@ final class Guesses {
 
   /** Rewards the sources of a guess that has come true. */
   void confirm(Guess guess, Cache cache) {
-    boolean timely = cache.views.clock() - guess.madeAt <= TIMELY_TRANSACTIONS;
-    guess.sources.forEach(timely ? Source::reward : Source::refund);
+    guess.sources.forEach(source -> source.reward(cache.views.clock() - guess.madeAt));
     drop(guess);
   }
 
@@ -142,7 +136,7 @@ final class Guesses {
    */
   void onTooLate(Guess guess) {
     if (guess.state == State.QUEUED) {
-      guess.sources.stream().filter(Source::isImminent).forEach(Source::reward);
+      guess.sources.stream().filter(Source::isImminent).forEach(source -> source.reward(0));
     }
     drop(guess);
   }

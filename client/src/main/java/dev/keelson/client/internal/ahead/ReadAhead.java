@@ -9,6 +9,8 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import java.util.List;
@@ -32,6 +34,9 @@ public final class ReadAhead implements Session.Participant {
 
   /** A guess in flight has this many times the usual wait, and then readers ask for themselves. */
   private static final int PATIENCE = 4;
+
+  /** A page with fewer is probably another's overflow. */
+  private static final int FULL_PAGE_OBJECTS = 4;
 
   private record Arrival(Platform.Signal signal, long deadlineNanos) {}
 
@@ -65,7 +70,7 @@ public final class ReadAhead implements Session.Participant {
   private final Guesses guesses = new Guesses();
   private final ReferenceFollower follower = new ReferenceFollower(distance);
   private final Runs runs = new Runs(distance);
-  private final Source popular = new Source(distance);
+  private final PopularPages popular = new PopularPages(distance);
   private final Source readTogether = Source.trusted(distance);
   private final GuessSender sender;
 
@@ -111,14 +116,18 @@ public final class ReadAhead implements Session.Participant {
                 : null);
   }
 
-  /** Is told that these slots have been fetched for a read of one of them. */
-  public void onLoaded(Cache cache, long id, long slots) {
+  /** Is told what has been fetched for a read of one object. */
+  public void onLoaded(Cache cache, long id, PageQuery query, PageImage image) {
     guessUrgently(
         cache,
         batch -> {
+          if (query.wantsWholePage() && image.versions().size() >= FULL_PAGE_OBJECTS) {
+            int compressed = image.versions().compressedBytes();
+            distance.onPage(compressed > 0 ? compressed : GuessSender.sizeOf(image));
+          }
           if (cache.page(Ids.page(id)) instanceof Page page && page.newest() > 0) {
             follower.references.learn(page.id);
-            follower.onWanted(batch, page, id, slots, false);
+            follower.onWanted(batch, page, id, query.mask(), false);
           }
         });
   }
@@ -130,7 +139,9 @@ public final class ReadAhead implements Session.Participant {
         batch -> {
           Guess guess = guesses.of(id);
           page.guessedSlots = guess == null ? 0 : page.guessedSlots & ~guess.slots;
-          if (guess != null && guess.state == State.CACHED) {
+          if (guess != null && guess.state == State.CACHED && page.isPulled()) {
+            guesses.drop(guess); // It went stale unread, and has saved no wait.
+          } else if (guess != null && guess.state == State.CACHED) {
             sender.onRead(guess);
             // It stands for a miss, and without those the cache never learns whether pages pay.
             cache.granularity.onMiss(
@@ -163,9 +174,7 @@ public final class ReadAhead implements Session.Participant {
     Batch batch = guesses.new Batch(session.cache());
     changed.forEach(version -> follower.onChanged(batch, version));
     if (answer.reply() instanceof Reply.Popular news) {
-      for (long page : news.pages()) {
-        batch.add(popular, page);
-      }
+      popular.onNews(batch, news);
     }
     sender.addLater(batch.toFetch);
   }
@@ -277,7 +286,7 @@ public final class ReadAhead implements Session.Participant {
 
   /** Tells whether it posted anything. */
   private boolean sendIfWorthIt() {
-    boolean isFar = distance.worthOfAWait() > Distance.MIN_WORTH;
+    boolean isFar = distance.steps() > 0;
     return session.cache().views.hasReaders()
         && (isFar || sender.queued() >= WORTH_A_REQUEST)
         && sender.send();

@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.ahead;
 
 import dev.keelson.client.internal.ahead.Guesses.Batch;
+import dev.keelson.client.internal.ahead.Source.Horizon;
+import dev.keelson.client.internal.ahead.Source.Size;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -16,15 +18,6 @@ import java.util.function.LongConsumer;
 final class ReferenceFollower {
   /** A page further off than this was probably not created with the holder. */
   private static final int NEAR_PAGES = 64;
-
-  /** An overflow page holds little, so this many cost as much as a full one. */
-  private static final int OVERFLOW_CHEAPNESS = 3;
-
-  /**
-   * So do this many objects that ship alone. That holds only for the last chance to guess them: an
-   * earlier guess saves just the one wait for them all.
-   */
-  private static final int SCATTERED_CHEAPNESS = 3;
 
   private static final int MAX_GUESSES = 1024;
 
@@ -54,12 +47,16 @@ final class ReferenceFollower {
     private long fruitlessBytes;
     private int passedOver;
 
-    Holder(Distance distance, boolean isBeingRead, int scatteredCheapness) {
-      near = new Source(distance, 1, isBeingRead);
-      nearAfterHome = new Source(distance, 1, isBeingRead);
-      far = new Source(distance, 1, isBeingRead);
-      farAfterHome = new Source(distance, OVERFLOW_CHEAPNESS, isBeingRead);
-      scattered = new Source(distance, scatteredCheapness, isBeingRead);
+    /**
+     * Objects that ship alone are cheap only at the last chance to guess them. An earlier guess
+     * saves just the one wait for them all.
+     */
+    Holder(Distance distance, Horizon horizon, Size ofScattered) {
+      near = new Source(distance, horizon);
+      nearAfterHome = new Source(distance, horizon);
+      far = new Source(distance, horizon);
+      farAfterHome = new Source(distance, Size.OBJECTS, horizon);
+      scattered = new Source(distance, ofScattered, horizon);
     }
 
     /** Whether to search this time. A sample is enough to tell when searching pays again. */
@@ -132,13 +129,13 @@ final class ReferenceFollower {
   private final LongConsumer addNamed = named::add;
 
   ReferenceFollower(Distance distance) {
-    missed = new Holder(distance, true, SCATTERED_CHEAPNESS);
-    foreseen = new Holder(distance, true, SCATTERED_CHEAPNESS);
-    beside = new Holder(distance, false, 1);
-    referrer = new Holder(distance, true, SCATTERED_CHEAPNESS);
-    imminent = new Holder(distance, true, 1);
-    guessed = new Holder(distance, false, 1);
-    changed = new Holder(distance, false, 1);
+    missed = new Holder(distance, Horizon.IMMINENT, Size.OBJECTS);
+    foreseen = new Holder(distance, Horizon.IMMINENT, Size.OBJECTS);
+    beside = new Holder(distance, Horizon.SOON, Size.PAGE);
+    referrer = new Holder(distance, Horizon.IMMINENT, Size.OBJECTS);
+    imminent = new Holder(distance, Horizon.IMMINENT, Size.PAGE);
+    guessed = new Holder(distance, Horizon.SOON, Size.PAGE);
+    changed = new Holder(distance, Horizon.SOON, Size.PAGE);
   }
 
   /** Follows slots that have come, of which a read wants one. */

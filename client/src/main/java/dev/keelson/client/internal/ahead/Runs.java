@@ -2,27 +2,51 @@ package dev.keelson.client.internal.ahead;
 
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.ahead.Guesses.Batch;
+import dev.keelson.client.internal.ahead.Source.Horizon;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Guesses the neighbours of a page, since what is created together is mostly read together. */
+/**
+ * Guesses the neighbours of a page, since what is created together is mostly read together. Each of
+ * a run's first pages is judged apart, so that short runs do not draw the guesses of long ones.
+ */
 final class Runs {
-  private static final int FIRST_REACH = 2;
+
+  private static final int FIRST_REACH = 3;
   private static final int MAX_REACH = 256;
 
-  /** A run counts as under way if this many pages behind its start are cached. */
-  private static final int PAGES_BEHIND = 3;
+  /** Guesses that are only noted reach this far. */
+  private static final int NOTED_REACH = 2;
 
-  /** Runs that may be none are judged apart from those that are under way. */
-  private record Direction(int step, Source starting, Source underWay) {}
+  /** From this page on a run is long, and all further pages are judged together. */
+  private static final int LONG_RUN = 6;
+
+  /** A run's reach grows by a page at a time, and by one more for so many steps of distance. */
+  private static final int STEPS_A_PAGE = 3;
+
+  /** A run may be part of a long one if half of so many pages behind its start are cached. */
+  private static final int PAGES_BEHIND = 4;
+
+  /**
+   * One way along the pages.
+   *
+   * @param fresh by their places in a run, the sources of its pages
+   * @param joining the one source of a run that begins where cached pages end
+   */
+  private record Direction(int step, List<Source> fresh, List<Source> joining) {}
 
   /** Pages that are read one after another. */
   static final class Run {
-    private final Direction direction;
+    private final long start;
+    private final int step;
+    private final List<Source> sources;
     private int reach = FIRST_REACH;
 
-    private Run(Direction direction) {
-      this.direction = direction;
+    private Run(long start, int step, List<Source> sources) {
+      this.start = start;
+      this.step = step;
+      this.sources = sources;
     }
   }
 
@@ -33,18 +57,19 @@ final class Runs {
     this.distance = distance;
     directions =
         Stream.of(1, -1)
-            .map(step -> new Direction(step, new Source(distance), new Source(distance)))
+            .map(step -> new Direction(step, newSources(LONG_RUN), newSources(1)))
             .toList();
   }
 
   /** Starts a run in each direction from a page that a reader had to wait for. */
   void start(Batch batch, long page) {
     for (Direction direction : directions) {
-      boolean underWay = true;
+      int behind = 0;
       for (long i = 1; i <= PAGES_BEHIND; i++) {
-        underWay &= batch.cache.page(page - i * direction.step) != null;
+        behind += batch.cache.page(page - i * direction.step) == null ? 0 : 1;
       }
-      extend(batch, new Run(direction), underWay ? direction.underWay : direction.starting, page);
+      List<Source> sources = 2 * behind >= PAGES_BEHIND ? direction.joining : direction.fresh;
+      extend(batch, new Run(page, direction.step, sources), page);
     }
   }
 
@@ -55,17 +80,25 @@ final class Runs {
    */
   void advance(Batch batch, Run run, long page, boolean late) {
     if (late) {
-      run.reach = Math.min(MAX_REACH, run.reach + distance.worthOfAWait() / Distance.MIN_WORTH);
+      run.reach = Math.min(MAX_REACH, run.reach + 1 + distance.steps() / STEPS_A_PAGE);
     }
-    extend(batch, run, run.direction.underWay, page);
+    extend(batch, run, page);
   }
 
-  private static void extend(Batch batch, Run run, Source source, long from) {
+  private List<Source> newSources(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(place -> new Source(distance, place < count ? Horizon.SOON : Horizon.EVER))
+        .toList();
+  }
+
+  private static void extend(Batch batch, Run run, long from) {
     for (int i = 1; i <= run.reach; i++) {
-      Guess guess = batch.add(source, from + (long) i * run.direction.step);
+      long page = from + (long) i * run.step;
+      int place = Math.clamp(Math.abs(page - run.start), 1, run.sources.size());
+      Guess guess = batch.add(run.sources.get(place - 1), page);
       if (guess != null) {
         guess.run = run;
-        if (guess.state == State.NOTED && i >= FIRST_REACH) {
+        if (guess.state == State.NOTED && i >= NOTED_REACH) {
           return;
         }
       }

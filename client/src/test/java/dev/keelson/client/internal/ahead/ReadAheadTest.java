@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadAheadTest extends ScriptedTest {
   private static final long FIRST_PAGE = 3_000_000_000L;
@@ -188,7 +190,7 @@ class ReadAheadTest extends ScriptedTest {
     for (int i = 0; i < 10; i++) {
       long id = spaced(i);
       set(i, id);
-      cluster.connections.getLast().tell(new Reply.Popular(new long[] {Ids.page(id)}));
+      announce(id, 0);
       read(db, X);
       read(db, X);
       read(db, X);
@@ -196,6 +198,54 @@ class ReadAheadTest extends ScriptedTest {
       assertThat(read(db, id)).isEqualTo(i);
     }
     assertThat(db.stats().fetchWaits()).isEqualTo(waits);
+  }
+
+  @Test
+  void popularPagesAreJudgedByHowFastOthersComeByThem() {
+    long[] quick = LongStream.range(0, 30).map(i -> spaced(2 * i)).toArray();
+    long[] slow = LongStream.range(0, 30).map(i -> spaced(2 * i + 1)).toArray();
+    set(1, quick);
+    set(1, slow);
+    for (int i = 0; i < quick.length; i++) {
+      announce(quick[i], 100);
+      announce(slow[i], 60_000);
+      for (int pause = 0; pause < 40; pause++) {
+        read(db, X);
+      }
+      read(db, quick[i]);
+    }
+    assertThat(cluster.seen(Request.Fetch.class))
+        .filteredOn(Request.Fetch::guess)
+        .flatMap(Request.Fetch::queries)
+        .map(query -> Ids.of(query.page(), 0))
+        .hasSizeGreaterThan(quick.length / 2)
+        .isSubsetOf(LongStream.of(quick).boxed().toList());
+  }
+
+  /** Half of the runs have a second page, so a guess of it pays only if that is small. */
+  @ParameterizedTest
+  @CsvSource({"20, true", "500, false"})
+  void smallPagesAreGuessedOnLessEvidenceThanLargeOnes(int objectBytes, boolean pays) {
+    int runs = 200;
+    Map<Long, byte[]> values = new HashMap<>();
+    for (int run = 0; run < runs; run++) {
+      long first = spaced(run);
+      LongStream.range(first, first + 2 * Ids.SLOTS)
+          .forEach(id -> values.put(id, new byte[objectBytes]));
+    }
+    cluster.commit(values);
+    long before = 0;
+    for (int run = 0; run < runs; run++) {
+      before = run == runs / 2 ? cluster.seen(Request.Fetch.class).size() : before;
+      long first = spaced(run);
+      long end = first + (1L + run % 2) * Ids.SLOTS;
+      db.read(view -> LongStream.range(first, end).mapToObj(view::get).toList());
+    }
+    assertThat(
+            cluster.seen(Request.Fetch.class).stream()
+                .skip(before)
+                .anyMatch(fetch -> fetch.queries().size() > 1))
+        .isEqualTo(pays);
   }
 
   @Test
@@ -250,6 +300,13 @@ class ReadAheadTest extends ScriptedTest {
     readShortRuns(ids, 10, 20);
 
     assertThat(wasRefused).isTrue();
+  }
+
+  private void announce(long id, long gapMillis) {
+    cluster
+        .connections
+        .getLast()
+        .tell(new Reply.Popular(new long[] {Ids.page(id)}, new long[] {gapMillis}));
   }
 
   private void readShortRuns(long[] ids, int from, int to) {

@@ -137,6 +137,13 @@ public final class Fetches {
     }
   }
 
+  /** Tells a session that has just been answered of the pages that have become popular. */
+  public void tellTrends(Session session) {
+    if (trends.takeNews(session, context.now()) instanceof Reply.Popular news) {
+      sessions.tell(session, news);
+    }
+  }
+
   public long sharedBytes() {
     return sharedPages.bytes();
   }
@@ -611,13 +618,11 @@ public final class Fetches {
       if (!guess
           && (queries.size() == 1 || (isInUse && !queries.isEmpty()))
           && queries.getFirst().wantsWholePage()
+          && !images.getFirst().busy() // A copy would be stale before it is read.
           && images.getFirst().versions().size() >= TRENDING_OBJECTS) {
         trends.onMiss(session, images.getFirst().page(), sessions.all().size(), context.now());
       }
-      long[] popular = trends.takeNews(session, context.now());
-      if (popular.length > 0) {
-        sessions.tell(session, new Reply.Popular(popular));
-      }
+      tellTrends(session);
     }
   }
 }

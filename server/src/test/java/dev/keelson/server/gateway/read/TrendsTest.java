@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.read;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.server.gateway.session.Session;
@@ -16,28 +17,38 @@ class TrendsTest {
 
   @Test
   void aPageThatManyMissIsAnnouncedOnce() {
-    missedBy(5, 80, 0);
-    assertThat(trends.takeNews(listener, 0)).isEmpty();
+    missedBy(4, 80, 0);
+    assertThat(trends.takeNews(listener, 0)).isNull();
     missedBy(40, 80, 0);
-    assertThat(trends.takeNews(listener, 0)).containsExactly(PAGE);
+    assertThat(requireNonNull(trends.takeNews(listener, 0)).pages()).containsExactly(PAGE);
     missedBy(40, 80, 0);
-    assertThat(trends.takeNews(listener, 0)).isEmpty();
+    assertThat(trends.takeNews(listener, 0)).isNull();
+  }
+
+  @Test
+  void theNewsSaysHowLongOneSessionWouldTakeToComeByThePage() {
+    for (int i = 0; i < 3; i++) {
+      trends.onMiss(TestSessions.unheard(i + 1), PAGE, 20, i * 500_000L);
+    }
+    assertThat(requireNonNull(trends.takeNews(listener, 1_000_000)).gapMillis())
+        .containsExactly(20 * 500);
   }
 
   @Test
   void oneSessionAloneMakesNoTrend() {
-    missedBy(1, 1, 0);
-    missedBy(1, 1, 0);
-    assertThat(trends.takeNews(listener, 0)).isEmpty();
+    for (int i = 0; i < 10; i++) {
+      missedBy(1, 1, 0);
+    }
+    assertThat(trends.takeNews(listener, 0)).isNull();
   }
 
   @Test
   void oldMissesAndOldNewsAreForgotten() {
-    trends.onMiss(TestSessions.unheard(9), PAGE, 2, 0);
-    missedBy(1, 2, MINUTE);
-    assertThat(trends.takeNews(listener, MINUTE)).isEmpty();
-    missedBy(2, 2, MINUTE);
-    assertThat(trends.takeNews(listener, 2 * MINUTE)).isEmpty();
+    trends.onMiss(TestSessions.unheard(9), PAGE, 3, 0);
+    missedBy(2, 3, MINUTE);
+    assertThat(trends.takeNews(listener, MINUTE)).isNull();
+    missedBy(3, 3, MINUTE);
+    assertThat(trends.takeNews(listener, 2 * MINUTE)).isNull();
   }
 
   private void missedBy(int missing, int sessions, long now) {
