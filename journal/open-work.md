@@ -4,10 +4,11 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 
 ## First
 
-1. **A take-over can lose baselines and history,** if it comes after a long outage of the link, while the mirrors still fetch their history. The README lists it. The command's warning has not run on real processes.
-2. **Whether `drift` is worse than in 0.6.0 at the limit of six servers.** [In two pairs](measurements/where-the-time-goes.md) it shipped 12 to 27% more bytes, and had longer medians. The [priced guesses](decisions/the-price-of-a-guess.md) were taken out on that suspicion, which was not confirmed, and the build without them has not run on separate servers.
+1. **[Two faults at the end of a move can lose history](bugs/a-leaver-had-the-only-copy.md).** It is not fixed, and has no expected-to-fail test. The tests pass only because their seeds take another course on this build.
+2. **A take-over can lose baselines and history,** if it comes after a long outage of the link, while the mirrors still fetch their history. The README lists it. The command's warning has not run on real processes.
+3. **Whether `drift` is worse than in 0.6.0 at the limit of six servers.** [In two pairs](measurements/where-the-time-goes.md) it shipped 12 to 27% more bytes, and had longer medians. The [priced guesses](decisions/the-price-of-a-guess.md) are suspected, and not shown guilty. `d0e4e14b` is the build without them, and has not run on separate servers.
    The leader also moved 150 workstations a second there. Compare only on freshly loaded ships, and with 20 or more machines for the workstations.
-3. **Whether a core does less.** The only long pair of `peak-b` gave [3,168 against 3,493](decisions/fewer-cold-lines.md), on a starved host. Warm reads, and the cost of areas to other clients, were not timed. Nor was `tool` since [queries fetch only their nodes](decisions/opening-a-zone.md), which made three loops of distant queries slower.
+4. **Whether a core does less.** The only long pair of `peak-b` gave [3,168 against 3,493](decisions/fewer-cold-lines.md), on a starved host. Warm reads, and the cost of areas to other clients, were not timed. Nor was `tool` since [queries fetch only their nodes](decisions/opening-a-zone.md), which made three loops of distant queries slower.
 
 ## The main job
 
@@ -34,7 +35,6 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 - **The client's layers** [stand](decisions/the-clients-layers.md). The code of 0.6.0 is about 1,700 lines longer, not 4,000 shorter. There are still three loaders, not all scripts pass on 50 seeds, and `test-fast` took over three minutes on four busy cores.
 - **The checks.** [The record](measurements/independent-test-of-the-record.md) says which code it covered. Ten torture seeds and 10,000 simulation seeds are due on the final code. [Some tests changed](measurements/tests-that-changed.md).
 - `SmallHeapTest.memoryStaysBoundedUnderOtherCollectors` has twice run out of memory on overloaded cores.
-- **A slow spell switches off `aged`'s guesses,** and each part then becomes a request. The fix went out with the priced guesses, and the fault has no test.
 - A lasting read error in an index or the log stops a node, and is not repaired from its peers.
 - A node's TLS library ends a connection after 32 key updates in a row. That is among the known costs, and has no test.
 - The known issues on offline reads, a full stack and busy carriers are untouched. So are those on starved nodes, sums and distant updates.

@@ -1,6 +1,6 @@
 # Reading ahead
 
-[Other prices and finer classes](decisions/the-price-of-a-guess.md) were tried later, and not kept.
+[The price of a guess](decisions/the-price-of-a-guess.md) has replaced the credits and the rule for popular pages that are described here.
 
 A tool that follows references waited for one fetch after another. All figures are single runs on a shared 32-core machine with a load average of 25 to 95.
 Counts can be trusted, but a late answer narrows the window for guesses, so some depend on the load. Times are upper bounds.

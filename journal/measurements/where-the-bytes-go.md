@@ -3,7 +3,7 @@
 On separate servers the network fills first, and [a request costs it as much as 17 or 18 KB](where-the-time-goes.md#the-limit). So this page prices a transaction as **17 KB for each wait, plus its bytes.**
 
 - **`drift` is within a fifth of what any cache of pages could do, until its cache overflows.** After that, pages that it has evicted cost it a fifth more. That was the largest part, and [is mostly gone](../decisions/pages-whose-time-is-over.md) in runs of five minutes.
-- **`swarm` wasted a third of its bytes on guesses.** [Pricing them](../decisions/the-price-of-a-guess.md) saved bytes there, but showed no gain in `drift` on separate servers and was taken back.
+- **`swarm` wasted a third of its bytes on guesses.** [Pricing them](../decisions/the-price-of-a-guess.md) saved bytes there, but showed no gain in `drift` on separate servers.
 - **1.6 requests in `drift` would cost more than it saves.** Neither that goal, nor 2.2 in `swarm`, nor 1.5 times the work for each core is met.
 
 ## Method

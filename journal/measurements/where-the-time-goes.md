@@ -94,7 +94,7 @@ There were six servers and ten machines for the workstations, with a bare round 
 **The question.** What do the changes since `27213603` do to that table, and how does the result compare with 0.6.0? That needs two clusters like the first, one for `drift` and one for the peaks, and their servers together for twelve.
 
 **The answer.** `peak-a` and `peak-b` have shorter medians than with 0.6.0. **`drift` is no better, and was worse in both pairs:** six servers' networks are still full, and it ships more bytes.
-The build is `f4716694`. Its priced guesses were taken back after these runs, and **the build without them has not run on separate servers.** Nor have twelve servers, since the time went to `drift`.
+The build is `f4716694`. It has the [priced guesses](../decisions/the-price-of-a-guess.md), and **no build without them ran beside it.** Twelve servers were not run, since the time went to `drift`.
 
 ### Alternately with 0.6.0
 
