@@ -59,6 +59,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 ### Fixed
 
+- [A baseline of lost history lingered](bugs/a-baseline-of-lost-history-lingered.md)
 - [A held `Ref` outlived its id](bugs/a-held-ref-outlived-its-id.md)
 - [A leaving replica had the only copy of a version](bugs/a-leaver-had-the-only-copy.md)
 - [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)

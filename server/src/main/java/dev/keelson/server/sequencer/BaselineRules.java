@@ -107,6 +107,17 @@ final class BaselineRules {
     }
   }
 
+  /** Gives up on those whose commit most of a shard's replicas have just reported lost. */
+  void dropUnconfirmedBefore(long lostBefore) {
+    for (Entry baseline : kept.unconfirmed()) {
+      if (!ledger.isRestoring()
+          && baseline.commit() >= kept.horizon()
+          && baseline.commit() < lostBefore) {
+        speculative.log(new Command.DropBaseline(baseline.name()));
+      }
+    }
+  }
+
   private boolean isSaved(Entry baseline, Map<Integer, HistoryReport> reports) {
     List<Topology.Placement> shards = ledger.topology().shards();
     int[] copies = new int[shards.size()];

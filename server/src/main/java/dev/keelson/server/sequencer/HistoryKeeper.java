@@ -101,7 +101,11 @@ final class HistoryKeeper {
         && ledMicros < UPGRADING_MICROS) {
       return;
     }
-    long lost = Math.max(ledger.restoredAt(), lostBefore(reports));
+    long lacking = lostBefore(reports);
+    if (lacking > Math.max(ledger.restoredAt(), kept.horizon())) {
+      baselines.dropUnconfirmedBefore(lacking);
+    }
+    long lost = Math.max(ledger.restoredAt(), lacking);
     if (lost > kept.horizon() || !kept.hasHorizon()) {
       raise(lost, 0);
     }
