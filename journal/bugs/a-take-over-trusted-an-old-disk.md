@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, on real processes.
 
-**How it showed.** Mirror C was cut off, so A and B confirmed commits. The main site was lost, B was down, and A restarted on a disk from five seconds earlier. The take-over went ahead with A and C, and lost 88 commits for which `awaitSecondSite` had returned. It also advised to empty B, the one disk that had them.
+**How it showed.** Mirror C was cut off, so A and B confirmed commits. The main site was lost, B was down, and A restarted on a disk from five seconds earlier. The take-over went ahead with A and C, and lost at least 40 commits for which `awaitSecondSite` had returned. It also advised to empty B, the one disk that had them.
 
 **Cause.** Any majority of a shard's mirrors was taken to meet the majority that had confirmed. That is so only if none of them has forgotten. The main site knows this as I9, and the take-over vouched for every disk instead.
 

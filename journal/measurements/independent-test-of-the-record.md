@@ -17,7 +17,7 @@ The scenes `upgrade` and `mirrors` are [new](../../rigs/audit/README.md). Each r
 | `mirrors` | ce015b22 | Twelve calls with that timeout failed, eleven of them in switch-overs, which may hold commits for 4 s. The run tried no copy of a saved session |
 | `six` | 59a60a72 | 1,310 calls of the flood returned late, which is a known issue on four cores |
 
-No `read` or `update` with the default timeout failed beside a single fault. The product changed once more after ccc084c4, in how clients read ahead, and none of this ran on that. The scenes `three`, `site`, `history` and `releases`, and the power cuts, were not run.
+No `read` or `update` with the default timeout failed beside a single fault. The product changed once more after ccc084c4, in how clients read ahead, and only seed 88009 ran on that. The scenes `three`, `site`, `history` and `releases`, and the power cuts, were not run.
 
 ## Take-overs
 
@@ -48,11 +48,16 @@ Some twenty take-overs followed an upgrade from 0.6.0, cut links, wiped and lagg
 | 88005 | 3, without epoll | 59a60a72 | 9 | 24,478 | 0 | 0 |
 | 88006 | 5 | 59a60a72 | 4 | 17,759 | 0 | 0 |
 | 88007 | 3 | ccc084c4 | 1 | 17,787 | 0 | 0 |
+| 88008 | 5 | ccc084c4 | 5 | 73,428 | 0 | **1** |
+| 88009 | 3 | 53f9e848 | 2 | 61,587 | 0 | 0 |
+
+A tenth seed was stopped for lack of time, and has no result.
 
 Each violation is an error at the desk whose calls give up after 4 s, while the cores had under 3% to spare. The clients' records show what they waited for:
 
 - **88001.** A hot object's queue was about a second long. The leader was cut off, and the call's first run ended 1.5 s later. It then queued behind calls that began up to 2.3 s after it. It left the queue after 3 s, to keep time for a commit, and its message said 4 s.
 - **88004.** In the run's first seconds, updates took up to 3.5 s even before the fault. The seven never began: they waited for a place at their own client, and newer calls passed them, as they do after half a timeout. The records do not show what had narrowed that limit.
+- **88008.** As in 88001, a hot object's queue was one to two seconds long, and the leader was stopped as the call's second run began. It left the queue after 2.9 s.
 
 ## The peak while the leader is killed
 
