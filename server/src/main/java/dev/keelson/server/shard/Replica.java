@@ -215,7 +215,21 @@ final class Replica {
     long changedAt = topology.siteOf(context.node()).shards().get(shard).changedAt();
     return state == State.SAVING
         || (checkpointed < borrowedThrough && topology.isMirror(context.node()) && isUpToDate())
-        || (isReady() && checkpointed < changedAt && applied() >= changedAt);
+        || (isReady() && checkpointed < changedAt && applied() >= changedAt)
+        || (isReady() && wouldCopyAfterACrash());
+  }
+
+  /** The floor waits for a replica that counts, but may have passed it while it was not heard. */
+  private boolean wouldCopyAfterACrash() {
+    long floor = feed.ledger().shard(shard).floor();
+    return checkpointed < floor
+        && applied() >= floor
+        && feed.ledger().topology().shards().get(shard).replicas().contains(context.node());
+  }
+
+  /** Whether it waits for a version that its checkpoint has yet to reach, or has gone without it. */
+  boolean lacksAfterCheckpoint() {
+    return readableFrom > checkpointed || (isLagging() && lacksValues(queue.getFirst()));
   }
 
   /** Whether this node's disk alone gives the shard as of the last decision. */
