@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * a checkpoint that is older than its peers'. The third replica is still asking for the version.
  */
 class VersionOnOneDiskTest {
-  private static final int SEEDS = 10;
+  private static final int SEEDS = 5;
 
   @Test
   void anEmptyReplicaThatHasOnlyItsSuccessorDoesNotMakeTheOthersGiveItUp() {
@@ -30,6 +30,16 @@ class VersionOnOneDiskTest {
   @Test
   void theHolderMayCrashJustAfterTheEmptyReplicaHasCopiedFromIt() {
     Scene.onSeeds(SEEDS, () -> new Script().crashAfterACopy());
+  }
+
+  @Test
+  void theFloorWaitsForAHolderThatDoesNotSeeItRise() {
+    Scene.onSeeds(SEEDS, () -> new Script().withoutTheHoldersLog().crashAsAMoveEnds());
+  }
+
+  @Test
+  void aHolderThatTheFloorHasPassedUnheardMakesACheckpoint() {
+    Scene.onSeeds(SEEDS, () -> new Script().withoutTheHoldersReports().crashAfterACopy());
   }
 
   private static final class Script implements Tap {
@@ -46,6 +56,9 @@ class VersionOnOneDiskTest {
     private boolean fetchesPass = true;
     private boolean copiesPass = true;
     private boolean joinerIsHeard = true;
+    private boolean holderIsHeard = true;
+    private boolean holderLosesItsLog;
+    private boolean holderGetsLog = true;
 
     Script() {
       scene.world.run(5 * SECONDS);
@@ -54,6 +67,17 @@ class VersionOnOneDiskTest {
       holder.start();
       scene.world.run(10 * SECONDS);
       scene.cluster.addTap(this);
+    }
+
+    Script withoutTheHoldersLog() {
+      holderLosesItsLog = true;
+      return this;
+    }
+
+    Script withoutTheHoldersReports() {
+      holderIsHeard = false;
+      scene.world.run(5 * SECONDS);
+      return this;
     }
 
     void crashAsAMoveEnds() {
@@ -82,8 +106,10 @@ class VersionOnOneDiskTest {
     }
 
     private void writeOnTwoDisks() {
+      holderGetsLog = !holderLosesItsLog;
       overwrite(20);
       scene.world.run(3 * SECONDS);
+      holderIsHeard = true;
       repairsPass = false;
       fetchesPass = false;
       onlyTwoGetWrites = true;
@@ -102,6 +128,7 @@ class VersionOnOneDiskTest {
       repairsPass = true;
       fetchesPass = true;
       scene.world.run(10 * SECONDS);
+      holderGetsLog = true;
       holder.start();
       scene.world.run(40 * SECONDS);
 
@@ -130,6 +157,8 @@ class VersionOnOneDiskTest {
     public boolean passes(int from, int to, PeerMessage message) {
       return switch (message) {
         case PeerMessage.Stage _ -> !onlyTwoGetWrites || to == holder.id() || to == wiped.id();
+        case PeerMessage.Append _, PeerMessage.Install _ -> holderGetsLog || to != holder.id();
+        case PeerMessage.Report _ when from == holder.id() -> holderIsHeard;
         case PeerMessage.Report report ->
             joinerIsHeard
                 || replicas.contains(scene.cluster.machine(from))

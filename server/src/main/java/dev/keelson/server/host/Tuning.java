@@ -100,11 +100,6 @@ public record Tuning(
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
-  /** For how many commits a shard's floor may be held down. The ledger keeps their decisions. */
-  public long commitsAFloorWaits() {
-    return rememberedChanges / 8;
-  }
-
   /** A gateway's memory for who caches what. All together have up to an eighth of a large heap. */
   public long trackingBytes() {
     // The remembered changes stop growing at a heap of 4 GiB, whose value cache has 128 MiB.

@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
@@ -18,13 +17,11 @@ final class ShardFloors {
   private final TopologyEditor editor;
   private final NodeReports nodes;
   private final Ledger ledger;
-  private final long mostCommitsAwaited;
 
   /** The shards whose floor or size may have changed. */
   private final BitSet unsettled = new BitSet();
 
-  ShardFloors(Tuning tuning, SpeculativeState speculative, TopologyEditor editor, NodeReports nodes) {
-    this.mostCommitsAwaited = tuning.commitsAFloorWaits();
+  ShardFloors(SpeculativeState speculative, TopologyEditor editor, NodeReports nodes) {
     this.speculative = speculative;
     this.editor = editor;
     this.nodes = nodes;
@@ -73,9 +70,8 @@ final class ShardFloors {
     Placement now = editor.placement(shard);
     return now.replicasAnd(now.leaving()).stream()
         .flatMap(node -> nodes.report(node, shard))
-        .filter(ReplicaReport::ready)
+        .filter(one -> one.holdsFloor() && one.checkpointed() >= floor)
         .mapToLong(ReplicaReport::checkpointed)
-        .filter(saved -> saved >= floor && byMajority - saved < mostCommitsAwaited)
         .reduce(byMajority, Math::min);
   }
 

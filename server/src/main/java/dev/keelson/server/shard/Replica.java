@@ -145,6 +145,7 @@ final class Replica {
   /** Whether the node has seen the present, and so knows that its disk holds this history. */
   private boolean isCurrent;
 
+  private boolean isBacklogTooLong;
   private boolean borrowed;
   private boolean repairing;
 
@@ -257,6 +258,11 @@ final class Replica {
     return isReady() && !hasFailed();
   }
 
+  /** One whose backlog is past the bounds lets the floor pass, so that it can give that up. */
+  boolean holdsFloor() {
+    return counts() && (queue.isEmpty() || !isBacklogTooLong);
+  }
+
   /** One that has failed still counts for deletions, since those are what it waits for. */
   boolean countsForDeletions() {
     return isReady() || (isCurrent && hasFailed());
@@ -361,8 +367,8 @@ final class Replica {
    */
   void boundBacklog(long nodeIds) {
     long remembered = context.tuning().rememberedChanges();
-    boolean isTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
-    if (((isTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
+    isBacklogTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
+    if (((isBacklogTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
         && applied() < feed.ledger().shard(shard).floor()) {
       finishDecision();
       followFeedAfter(applied());
