@@ -91,7 +91,7 @@
         <version>3.2.0</version>
         <executions>
           <execution>
-            <!-- The archive's manual. Links to what only a checkout has become plain text. -->
+            <!-- The archives' manual. Links to what only a checkout has become plain text. -->
             <id>manual</id>
             <phase>process-test-resources</phase>
             <goals>
@@ -101,9 +101,9 @@
               <target>
                 <delete dir="${project.build.directory}/manual"/>
                 <copy todir="${project.build.directory}/manual" encoding="UTF-8">
-                  <fileset dir=".." includes="README.md CHANGELOG.md docs/** bridge/README.md cli/README.md"/>
+                  <fileset dir=".." includes="README.md CHANGELOG.md docs/** bridge/README.md cli/README.md python/README.md examples/src/main/**"/>
                   <filterchain>
-                    <replaceregex pattern="\[([^]]*)]\([./]*(CONTRIBUTING|journal|rigs/|\w+/(src|tests)/)[^)]*\)" replace="\1" flags="g"/>
+                    <replaceregex pattern="\[([^]]*)]\([./]*(CONTRIBUTING|journal|rigs/|(?!examples/src/main/)\w+/(src|tests)/)[^)]*\)" replace="\1" flags="g"/>
                   </filterchain>
                 </copy>
               </target>

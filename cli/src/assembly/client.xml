@@ -40,11 +40,13 @@
       <outputDirectory>repository/dev/keelson/keelson-testkit/${project.version}</outputDirectory>
       <destName>keelson-testkit-${project.version}.pom</destName>
     </file>
-    <file>
-      <source>../bridge/README.md</source>
-      <outputDirectory>bridge</outputDirectory>
-    </file>
   </files>
+  <fileSets>
+    <fileSet>
+      <directory>target/manual</directory>
+      <outputDirectory>.</outputDirectory>
+    </fileSet>
+  </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

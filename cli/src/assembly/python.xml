@@ -6,7 +6,6 @@
       <directory>../python</directory>
       <outputDirectory>python</outputDirectory>
       <includes>
-        <include>README.md</include>
         <include>pyproject.toml</include>
         <include>keelson/*.py</include>
         <include>keelson/py.typed</include>

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The copy of the manual that the build prepares for the server's archive. */
+/** The copy of the manual that the build prepares for both archives. */
 class ArchivedManualTest {
   private static final Path MANUAL = Path.of("target/manual");
   private static final Pattern LINK = Pattern.compile("]\\(([^#:)\\s]+)[#)]");
@@ -22,10 +22,7 @@ class ArchivedManualTest {
       for (Path page : files.filter(Files::isRegularFile).toList()) {
         for (MatchResult link : LINK.matcher(Files.readString(page)).results().toList()) {
           Path target = page.resolveSibling(link.group(1)).normalize();
-          // That page comes with the Python package.
-          if (!target.equals(MANUAL.resolve("python/README.md"))) {
-            assertThat(target).as("a link in %s", page).startsWithRaw(MANUAL).exists();
-          }
+          assertThat(target).as("a link in %s", page).startsWithRaw(MANUAL).exists();
         }
       }
     }

@@ -268,6 +268,11 @@ public interface EditingSession extends AutoCloseable {
    * the user has not seen. So it clashes if another commit has changed the object since the session
    * <em>last</em> showed it. A redraw before the edit avoids that, and a redo or a merge ends it.
    *
+   * <p>Reads, offline views and {@code resolve} show objects. So do an edit that returns a value
+   * and a read that throws, but for a {@code modify} those are not the last display, and nor is a
+   * redraw of an edit that clashes. The body of {@link #save(Consumer)} is no edit, and is not
+   * checked against displays.
+   *
    * <p>A session remembers up to three million objects, in a 32nd of the heap at most. Past that,
    * any object that it does not remember counts as shown by its first display.
    *

@@ -19,7 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Text in a key has up to 1,024 characters. A key is what the declaring record's constructor is
  * given: a number is rounded to a {@code float} or {@code double} field, and an absent {@link
- * MayBeAbsent} field counts as its default.
+ * MayBeAbsent} field counts as its default. Only one field of a key can be in a collection, and
+ * subtypes must give an indexed field the same type.
+ *
+ * <p>The table stores the declaring record's types and defaults. A query that declares others is
+ * refused, except in these cases. {@link Keelson#addIndex} ends the refusal or the cost.
+ *
+ * <ul>
+ *   <li>Only the query has a default. If the default may be among the results, it reads the whole
+ *       index and the members that lack the field, or all members for a nested field. {@link
+ *       Keelson#follow} polls such a query on a large table.
+ *   <li>The index has {@code float}s and the query {@code double}s. It reads each member found.
+ *   <li>The table has format 1, which stores no types. A look-up of a {@code float} or {@code
+ *       double} costs as much as a range.
+ * </ul>
+ *
+ * <p>A member whose constructor changes a stored key cannot be mended in the past. A view of the
+ * past gives such a member, and then refuses queries of that index. Filter {@link Table#all} there.
  *
  * @param <T> the type of the members
  * @param <K> the type of a key

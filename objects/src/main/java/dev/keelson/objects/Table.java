@@ -214,6 +214,10 @@ public final class Table<T> implements Handle {
    * <p>An index is spread over 131 trees by its first value, so that rising keys have no hot leaf.
    * {@link #find} and {@link #where} read one tree, but this reads them all. A short range is
    * therefore much slower than a look-up.
+   *
+   * <p>On a cold cache, a query fetches only the nodes that it reads. If its stream runs to the
+   * end, it waits one round trip for each level of the index, and for each further 4,096 leaves. An
+   * iterator, or a stream that may end early, fetches four times more in each round.
    */
   public <K> Stream<Ref<T>> range(
       ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to) {

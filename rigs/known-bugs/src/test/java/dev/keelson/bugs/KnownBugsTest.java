@@ -33,6 +33,7 @@ class KnownBugsTest {
     return Pattern.compile("bugs/cases/(\\w+)\\.java")
         .matcher(
             Files.readString(CHECKOUT.resolve("README.md"))
+                + Files.readString(CHECKOUT.resolve("docs/guarantees.md"))
                 + Files.readString(CHECKOUT.resolve("docs/known-issues.md"))
                 + Files.readString(CHECKOUT.resolve("docs/performance.md")))
         .results()

@@ -33,7 +33,13 @@ import picocli.CommandLine.Option;
         """
 
         It lists the changes, and stores them only with --apply: all in one commit, which `undo`
-        can take back. A field that no longer has the author's value is a conflict.""")
+        can take back. A field that no longer has the author's value is a conflict.
+
+        Any other later change stops it, as it stops an undo: to a created object, plain bytes, a
+        root, or an entry of an index or a set. So does a step of an import or an alternative, or a
+        change of a table's indexes. Commits that have been undone are left out. Locks and claims
+        are checked only by --apply. If the commits do not fit one transaction, it says which to
+        revert first.""")
 public final class RevertCommand extends Subcommand {
   @Option(names = "--author", required = true, description = "As `keelson log` shows the name.")
   private String author;
