@@ -111,7 +111,8 @@ public record ClientOptions(
    * <p>The file is saved every 2 s, or up to every 30 s if it has over 40,000 pages or values are
    * still arriving. If it holds up to 32 MiB, {@code connect} waits up to 3 s for it to be
    * validated. A larger one, or one that is not loaded after half of the timeout, is loaded and
-   * validated in the background, and {@code close} finishes that while the cluster answers. The first commit or edit online waits for it too, for half of its timeout at most.
+   * validated in the background, and {@code close} finishes that while the cluster answers. The
+   * first commit or edit online waits for it too, for half of its timeout at most.
    *
    * <ul>
    *   <li>If the file holds objects and no node answers within 3 s, the client starts offline, and

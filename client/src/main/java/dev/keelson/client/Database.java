@@ -10,7 +10,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to a Keelson cluster, with one cache that all threads share. Virtual threads that compute or are pinned cannot freeze it.
+ * A connection to a Keelson cluster, with one cache that all threads share. Virtual threads that
+ * compute or are pinned cannot freeze it.
  *
  * <p>The bodies given to {@link #read}, {@link #update} and {@link #write} may run more than once,
  * and a run that is thrown away may have seen an old (but consistent) snapshot. They should have no

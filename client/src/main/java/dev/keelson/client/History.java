@@ -195,8 +195,8 @@ public interface History {
    * keeps the tables' constraints, and the last one changes the sums. Objects that constraints tie
    * together, as a cycle of declared references does, must fit one transaction, or it throws {@link
    * LimitExceededException}. Undeclared references can dangle until the last commit. A repeated
-   * call keeps any work on the objects that had returned. If a colleague has deleted one again while
-   * roots or entries are still to return, undo that deletion first.
+   * call keeps any work on the objects that had returned. If a colleague has deleted one again
+   * while roots or entries are still to return, undo that deletion first.
    *
    * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
    *     it left it
