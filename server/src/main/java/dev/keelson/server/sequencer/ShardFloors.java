@@ -3,15 +3,11 @@ package dev.keelson.server.sequencer;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
-import dev.keelson.server.wire.Topology.Placement;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
-/**
- * Raises each shard's floor to what a majority of its replicas has checkpointed, and waits for the
- * others while they are sound and not far behind.
- */
+/** Raises each shard's floor to what a majority of its replicas has checkpointed. */
 final class ShardFloors {
   private final SpeculativeState speculative;
   private final TopologyEditor editor;
@@ -48,7 +44,8 @@ final class ShardFloors {
       floors[shard] = notes.floor();
       bytes[shard] = notes.bytes();
       if (unsettled.get(shard)) {
-        floors[shard] = highestFloor(shard, notes.floor());
+        floors[shard] =
+            Math.max(notes.floor(), nodes.byMajority(shard, ReplicaReport::highestFloor));
         bytes[shard] =
             nodes.reports(shard).mapToLong(ReplicaReport::bytes).max().orElse(notes.bytes());
         reviewReplayWindow(shard, floors[shard]);
@@ -59,20 +56,6 @@ final class ShardFloors {
     if (changed) {
       speculative.log(new Command.Settle(floors, bytes));
     }
-  }
-
-  /**
-   * A replica that crashes with a checkpoint below the floor has to copy the shard, and then has no
-   * history to give. Yet it may be the last with a write, once another has lost its disk.
-   */
-  private long highestFloor(int shard, long floor) {
-    long byMajority = Math.max(floor, nodes.byMajority(shard, ReplicaReport::highestFloor));
-    Placement now = editor.placement(shard);
-    return now.replicasAnd(now.leaving()).stream()
-        .flatMap(node -> nodes.report(node, shard))
-        .filter(one -> one.holdsFloor() && one.checkpointed() >= floor)
-        .mapToLong(ReplicaReport::checkpointed)
-        .reduce(byMajority, Math::min);
   }
 
   /** Keeps the decisions that a new floor passes while most replicas lack their versions. */

@@ -145,7 +145,6 @@ final class Replica {
   /** Whether the node has seen the present, and so knows that its disk holds this history. */
   private boolean isCurrent;
 
-  private boolean isBacklogTooLong;
   private boolean borrowed;
   private boolean repairing;
 
@@ -216,21 +215,7 @@ final class Replica {
     long changedAt = topology.siteOf(context.node()).shards().get(shard).changedAt();
     return state == State.SAVING
         || (checkpointed < borrowedThrough && topology.isMirror(context.node()) && isUpToDate())
-        || (isReady() && checkpointed < changedAt && applied() >= changedAt)
-        || (isReady() && wouldCopyAfterACrash());
-  }
-
-  /** The floor waits for a replica that counts, but may have passed it while it was not heard. */
-  private boolean wouldCopyAfterACrash() {
-    long floor = feed.ledger().shard(shard).floor();
-    return checkpointed < floor
-        && applied() >= floor
-        && feed.ledger().topology().shards().get(shard).replicas().contains(context.node());
-  }
-
-  /** Whether it waits for a version that its checkpoint has yet to reach, or has gone without it. */
-  boolean lacksAfterCheckpoint() {
-    return readableFrom > checkpointed || (isLagging() && lacksValues(queue.getFirst()));
+        || (isReady() && checkpointed < changedAt && applied() >= changedAt);
   }
 
   /** Whether this node's disk alone gives the shard as of the last decision. */
@@ -256,11 +241,6 @@ final class Replica {
   /** Whether it counts towards its shard's majority. */
   boolean counts() {
     return isReady() && !hasFailed();
-  }
-
-  /** One whose backlog is past the bounds lets the floor pass, so that it can give that up. */
-  boolean holdsFloor() {
-    return counts() && (queue.isEmpty() || !isBacklogTooLong);
   }
 
   /** One that has failed still counts for deletions, since those are what it waits for. */
@@ -367,8 +347,8 @@ final class Replica {
    */
   void boundBacklog(long nodeIds) {
     long remembered = context.tuning().rememberedChanges();
-    isBacklogTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
-    if (((isBacklogTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
+    boolean isTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
+    if (((isTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
         && applied() < feed.ledger().shard(shard).floor()) {
       finishDecision();
       followFeedAfter(applied());

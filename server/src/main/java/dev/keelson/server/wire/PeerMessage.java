@@ -509,7 +509,6 @@ public sealed interface PeerMessage {
    * @param lacksThrough the end of its newest hole in the history that a peer may be able to fill,
    *     if the ledger has decisions before that. Otherwise 0
    * @param pinnedBytes about what a copy needs beside {@code bytes}, for baselines and snapshots
-   * @param holdsFloor whether the floor should wait for its checkpoint, even if a majority is ahead
    */
   record ReplicaReport(
       int shard,
@@ -523,8 +522,7 @@ public sealed interface PeerMessage {
       @Since(value = FormatVersion.V0_6, droppable = true) boolean lacksBaseline,
       @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked,
       @Since(value = FormatVersion.V0_6, droppable = true) long lacksThrough,
-      @Since(value = FormatVersion.V0_7, droppable = true) long pinnedBytes,
-      @Since(value = FormatVersion.V0_7, droppable = true) boolean holdsFloor) {}
+      @Since(value = FormatVersion.V0_7, droppable = true) long pinnedBytes) {}
 
   /**
    * Asks for decisions while the writes are still being staged. A <em>round</em> is what a gateway

@@ -33,7 +33,7 @@ class LongStepsTest {
           public ReplicaReport get(int shard) {
             looks[0]++;
             return new ReplicaReport(
-                shard, true, false, 0, 0, 0, false, false, false, List.of(), 0, 0, true);
+                shard, true, false, 0, 0, 0, false, false, false, List.of(), 0, 0);
           }
 
           @Override
