@@ -2,7 +2,6 @@ package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.UnsavedWrites;
 import dev.keelson.client.internal.session.ClientLock;
@@ -10,15 +9,12 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Rights;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  * and synced. If that is late or fails, the {@link OwnCommitNote} keeps the next run from hiding
  * the commit. If the note fails too, the file is erased.
  *
- * <p>A large file, or the rest of one on a slow disk, is loaded in the background, and a page that
- * is needed sooner by whoever needs it. A client that is told of its revocation erases the file,
- * and saves no more.
+ * <p>{@link CacheLoader} reads it. A client that is told of its revocation erases the file, and
+ * saves no more.
  */
 public final class CacheFile implements Session.Participant {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
@@ -44,9 +39,6 @@ public final class CacheFile implements Session.Participant {
 
   /** A periodic save lists every page, so a cache of very many is saved less often. */
   private static final long NANOS_A_PAGE = 50_000;
-
-  /** Loading this much takes about as long as connecting. */
-  private static final long AT_ONCE_BYTES = 32 << 20;
 
   private static final long SAVE_PATIENCE_NANOS = 1_000_000_000;
   private static final long NOTE_PATIENCE_NANOS = 5_000_000_000L;
@@ -67,10 +59,10 @@ public final class CacheFile implements Session.Participant {
   private final OwnCommitNote ownCommit;
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
-  private final DiskTask loader;
+  private final CacheLoader loader;
+  private final DiskTask loading;
   private final RecurringTask upkeep;
   private final DiskWatchdog watchdog;
-  private final long timeoutNanos;
 
   /** Guards the note. It is taken inside the file's lock, and the client's lock inside it. */
   private final ClientLock noteLock = new ClientLock();
@@ -81,8 +73,6 @@ public final class CacheFile implements Session.Participant {
   /** The cache whose history the file holds. */
   private volatile Cache saving;
 
-  private boolean hadPages;
-  private boolean loadedAtOnce;
   private volatile boolean holdsWholePicture;
   private volatile long periodNanos = PERIOD_NANOS;
 
@@ -110,7 +100,6 @@ public final class CacheFile implements Session.Participant {
   private CacheFile(FileClaim claim, Session session, long timeoutNanos) throws IOException {
     this.path = claim.path;
     this.watchdog = new DiskWatchdog(session.platform, THREAD, path);
-    this.timeoutNanos = timeoutNanos;
     this.session = session;
     this.claim = claim;
     this.saving = session.cache();
@@ -121,7 +110,16 @@ public final class CacheFile implements Session.Participant {
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
-    this.loader = new DiskTask(session.platform, THREAD, timeoutNanos, this::loadRest);
+    this.loader =
+        new CacheLoader(
+            session,
+            path,
+            log,
+            fileLock,
+            () -> closed,
+            work -> watchdog.run(timeoutNanos, work),
+            isWhole -> holdsWholePicture = isWhole);
+    this.loading = new DiskTask(session.platform, THREAD, timeoutNanos, loader::loadRest);
     this.upkeep = new RecurringTask(session.platform, THREAD, () -> periodNanos, this::loadOrSave);
   }
 
@@ -154,11 +152,11 @@ public final class CacheFile implements Session.Participant {
   }
 
   public boolean hadPages() {
-    return hadPages;
+    return loader.hadPages();
   }
 
   public boolean wasLoadedAtOnce() {
-    return loadedAtOnce;
+    return loader.wasLoadedAtOnce();
   }
 
   /** Follows a commit or an edit. Waits until the disk has it, unless the disk hangs. */
@@ -174,24 +172,7 @@ public final class CacheFile implements Session.Participant {
   /** Hurries what is still to be loaded in the background, and waits until the deadline. */
   public void awaitLoaded(Deadline deadline) {
     if (session.cache().unloaded.isLoading()) {
-      loader.runAndAwait(deadline.remainingNanos());
-    }
-  }
-
-  private void loadNow(Cache cache, long[] ids) {
-    if (session.callInOrder(() -> Arrays.stream(ids).anyMatch(cache.unloaded::contains))) {
-      watchdog.run(timeoutNanos, () -> Arrays.stream(ids).forEach(id -> loadPage(cache, id)));
-    }
-  }
-
-  private void loadRest() {
-    Cache cache = session.cache();
-    if (cache.unloaded.isLoading()) {
-      long[] ids;
-      try (var held = fileLock.acquire()) {
-        ids = log.pageIds();
-      }
-      loadWhileFitting(cache, ids);
+      loading.runAndAwait(deadline.remainingNanos());
     }
   }
 
@@ -353,96 +334,15 @@ public final class CacheFile implements Session.Participant {
     if (ownCommit.isOfOtherHistory()) {
       startAfresh(saving);
     }
-    saving.picture.keepFrom(log.picture());
-    saving.picture.onOwnCommit(log.earliestView());
-    saving.picture.unsaved.onSaved(log.earliestView());
-    long noted = ownCommit.numberIn(log.stamp().identity());
-    if (noted > log.picture()
-        && ownCommit.writtenAfter(log.earliestView()) instanceof ObjectSet written) {
-      saving.picture.onLostCommits(noted, written);
-    } else {
-      saving.picture.onOwnCommit(noted);
-    }
-    for (SavedPages.Branch branch : log.branches()) {
-      List<Long> children = Arrays.stream(branch.children()).boxed().toList();
-      if (branch.id() == SavedPages.Branch.SURPLUS) {
-        saving.picture.indexes.restoreSurplus(children);
-      } else if (branch.id() == SavedPages.Branch.CANDIDATES) {
-        children.forEach(saving.picture.indexes.candidates::add);
-      } else {
-        saving.picture.indexes.compareLater(
-            new ChangedIndexes.Before(branch.id(), children, branch.until()));
-      }
-    }
-    PageLog.Stamp stamp = log.stamp();
-    saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
-    long[] ids = log.pageIds();
-    Cache cache = saving;
-    cache.unloaded.begin(ids, some -> loadNow(session.cache(), some));
-    hadPages = ids.length > 0;
-    boolean isSmall = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
-    long[] rest = isSmall ? loadUntil(atOnce, cache, ids) : ids;
-    loadedAtOnce = rest.length == 0;
-    if (loadedAtOnce) {
-      loadWhileFitting(cache, rest);
-    }
+    loader.restorePicture(saving, ownCommit);
+    loader.begin(saving, atOnce);
     upkeep.start();
-  }
-
-  /** Returns the pages for which there was no time. */
-  private long[] loadUntil(Deadline deadline, Cache cache, long[] ids) {
-    for (int i = 0; i < ids.length; i++) {
-      if (deadline.remainingNanos() <= 0) {
-        return Arrays.copyOfRange(ids, i, ids.length);
-      } else if (!loadPage(cache, ids[i])) {
-        break;
-      }
-    }
-    return new long[0];
-  }
-
-  private void loadWhileFitting(Cache cache, long[] ids) {
-    try {
-      for (int i = 0; i < ids.length && loadPage(cache, ids[i]); i++) {}
-    } finally {
-      holdsWholePicture = session.callInOrder(() -> cache.picture.reaches(0));
-      session.runInOrder(cache.unloaded::end);
-    }
-  }
-
-  /** Tells whether to go on with others. A page that cannot be read only costs a refetch. */
-  private boolean loadPage(Cache cache, long id) {
-    if (!session.callInOrder(() -> cache.unloaded.contains(id))) {
-      return !cache.isVoid();
-    }
-    SavedPages.Heads saved = null;
-    boolean fits = true;
-    try (var held = fileLock.acquire()) {
-      if (closed) {
-        return false;
-      }
-      long bytes = log.bytesOf(id);
-      fits = session.callInOrder(() -> cache.store.savedPageFits(bytes));
-      saved = fits ? log.read(id) : null;
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
-    }
-    SavedPages.Heads read = saved;
-    session.runInOrder(() -> restore(cache, id, read));
-    return fits;
-  }
-
-  private static void restore(Cache cache, long id, SavedPages.@Nullable Heads saved) {
-    if (cache.unloaded.take(id) && saved != null) {
-      cache.restore(id, saved.verified(), saved.known(), saved.lost(), saved.versions());
-      cache.store.trim();
-    }
   }
 
   /** Periodic saves begin once the file is loaded. */
   private void loadOrSave() {
     if (session.cache().unloaded.isLoading()) {
-      loadRest();
+      loader.loadRest();
     } else {
       round();
     }
