@@ -11,8 +11,10 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,7 +25,7 @@ class VersionOnOneDiskTest {
   private static final int SEEDS = 5;
 
   @Test
-  void anEmptyReplicaThatHasOnlyItsSuccessorDoesNotMakeTheOthersGiveItUp() {
+  void theHolderMayCrashAsItsMoveEnds() {
     Scene.onSeeds(SEEDS, () -> new Script().crashAsAMoveEnds());
   }
 
@@ -33,13 +35,13 @@ class VersionOnOneDiskTest {
   }
 
   @Test
-  void theFloorWaitsForAHolderThatDoesNotSeeItRise() {
+  void theHolderNeedNotHaveHeardThatItsWriteWasCommitted() {
     Scene.onSeeds(SEEDS, () -> new Script().withoutTheHoldersLog().crashAsAMoveEnds());
   }
 
   @Test
-  void aHolderThatTheFloorHasPassedUnheardMakesACheckpoint() {
-    Scene.onSeeds(SEEDS, () -> new Script().withoutTheHoldersReports().crashAfterACopy());
+  void theHolderMayStayAwayForLongerThanTheFloorWaits() {
+    Scene.onSeeds(SEEDS, () -> new Script().withALongAbsence().crashAfterACopy());
   }
 
   private static final class Script implements Tap {
@@ -50,13 +52,14 @@ class VersionOnOneDiskTest {
     private final Machine wiped = replicas.get(1);
     private final Machine gateway = scene.cluster.machines().getLast();
     private final User user = scene.connect(gateway);
-    private int versions = 1;
+    private final List<Byte> written = new ArrayList<>(List.of((byte) 0));
+    private int answering;
     private boolean onlyTwoGetWrites;
     private boolean repairsPass = true;
     private boolean fetchesPass = true;
     private boolean copiesPass = true;
     private boolean joinerIsHeard = true;
-    private boolean holderIsHeard = true;
+    private boolean isAbsenceLong;
     private boolean holderLosesItsLog;
     private boolean holderGetsLog = true;
 
@@ -74,9 +77,8 @@ class VersionOnOneDiskTest {
       return this;
     }
 
-    Script withoutTheHoldersReports() {
-      holderIsHeard = false;
-      scene.world.run(5 * SECONDS);
+    Script withALongAbsence() {
+      isAbsenceLong = true;
       return this;
     }
 
@@ -109,7 +111,6 @@ class VersionOnOneDiskTest {
       holderGetsLog = !holderLosesItsLog;
       overwrite(20);
       scene.world.run(3 * SECONDS);
-      holderIsHeard = true;
       repairsPass = false;
       fetchesPass = false;
       onlyTwoGetWrites = true;
@@ -128,18 +129,43 @@ class VersionOnOneDiskTest {
       repairsPass = true;
       fetchesPass = true;
       scene.world.run(10 * SECONDS);
+      if (isAbsenceLong) {
+        overwrite(scene.cluster.tuning().rememberedChanges() / 4);
+        scene.world.run(10 * SECONDS);
+        assertThat(scene.leader().measure("unsettled_batches")).isLessThan(100);
+      }
       holderGetsLog = true;
       holder.start();
       scene.world.run(40 * SECONDS);
 
       assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
-      assertThat(user.<Long>call(db -> db.history().versions(counter).count())).isEqualTo(versions);
+      // Each replica must have all of it, so ask while it is alone.
+      for (Machine replica : replicas()) {
+        answering = replica.id();
+        assertThat(valuesOfAllCommits()).isEqualTo(written);
+      }
+    }
+
+    private List<Byte> valuesOfAllCommits() {
+      return scene
+          .connect(scene.cluster.machine(answering))
+          .call(
+              db ->
+                  LongStream.rangeClosed(1, written.size())
+                      .mapToObj(
+                          commit -> {
+                            try (var past = db.history().asOf(commit)) {
+                              return past.get(counter)[0];
+                            }
+                          })
+                      .toList());
     }
 
     /** It reads nothing, so it needs no replica that has applied the last write. */
     private void overwrite(int times) {
       for (int i = 0; i < times; i++) {
-        byte[] value = {(byte) versions++};
+        byte[] value = {(byte) written.size()};
+        written.add(value[0]);
         var _ = user.call(db -> db.write(tx -> tx.put(counter, value)));
       }
     }
@@ -158,7 +184,6 @@ class VersionOnOneDiskTest {
       return switch (message) {
         case PeerMessage.Stage _ -> !onlyTwoGetWrites || to == holder.id() || to == wiped.id();
         case PeerMessage.Append _, PeerMessage.Install _ -> holderGetsLog || to != holder.id();
-        case PeerMessage.Report _ when from == holder.id() -> holderIsHeard;
         case PeerMessage.Report report ->
             joinerIsHeard
                 || replicas.contains(scene.cluster.machine(from))
@@ -167,8 +192,8 @@ class VersionOnOneDiskTest {
             switch (read.query()) {
               case PeerMessage.Exactly _ -> repairsPass;
               case PeerMessage.RangeAt _ -> copiesPass;
-              case PeerMessage.Past _ -> fetchesPass;
-              case PeerMessage.PagesAt _ -> true;
+              case PeerMessage.Past _ -> fetchesPass && (answering == 0 || to == answering);
+              case PeerMessage.PagesAt _ -> answering == 0 || to == answering;
             };
         default -> true;
       };

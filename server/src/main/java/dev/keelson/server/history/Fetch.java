@@ -7,11 +7,13 @@ import dev.keelson.server.history.files.HistoryFileWriter;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,9 +29,14 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   private static final long LEAST_FILE_BYTES = 2 << 20;
   private static final int VERSION_OVERHEAD_BYTES = 64;
 
+  private static final Comparator<Version> ORDER_OF_A_FILE =
+      Comparator.comparingLong(Version::id)
+          .thenComparing(Comparator.comparingLong(Version::number).reversed());
+
   /** What all fetches work with. */
   record Setting(
       CoreContext context,
+      Feed feed,
       History history,
       Retention retention,
       Supplier<Pins> pins,
@@ -73,6 +80,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   private final List<HistoryFile> files = new ArrayList<>();
   private List<Version> unwritten = new ArrayList<>();
   private long unwrittenBytes;
+  private boolean asksOwnNode;
   private boolean wasOffered;
   private boolean hasBegun;
   private long versions;
@@ -87,6 +95,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
     this.then = then;
     context = setting.context;
     shard = want.shard();
+    asksOwnNode = want.isCompaction();
     unasked = setting.peers.unawaited(shard.shard);
   }
 
@@ -148,18 +157,18 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   /**
    * @param onTooOld what to do if every replica lacks it
    */
-  final void ask(PeerMessage.Past query, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
+  final void ask(PeerMessage.Query query, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
     retry = () -> ask(query, onAnswer, onTooOld);
     if (!setting.history.has(shard) || !isWanted(setting.pins.get())) {
       abandon(End.FAILED);
     } else if (!wasOffered || hasFreeSpace()) {
       hasBegun = wasOffered;
       List<Integer> left = new ArrayList<>(unasked);
-      if (!want.isCompaction()) {
+      if (!asksOwnNode) {
         left.add(context.node());
       }
       setting.peers.readWithout(
-          left, shard.shard, query, result -> onResult(result, onAnswer, onTooOld));
+          left, shard.shard, query, result -> onResult(query, result, onAnswer, onTooOld));
     } else if ((want instanceof Want.Hole
             ? want.displacesOlder()
             : setting.retention.unpinnedBytes() > 0)
@@ -176,6 +185,28 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
     unwritten = new ArrayList<>();
     unwrittenBytes = 0;
     copyFrom(Ids.firstOf(shard.shard), Long.MAX_VALUE, query, onCopied, onTooOld);
+  }
+
+  /** Puts exact versions into files, each from any node that has it, this one included. */
+  final void collect(DecidedWrites writes, Runnable onCollected, Runnable onTooOld) {
+    asksOwnNode = true;
+    if (writes.areAllReceived()) {
+      onCollected.run();
+      return;
+    }
+    ask(
+        writes.nextQuery(),
+        result -> {
+          if (writes.receive(result.versions())) {
+            take(
+                result.versions(),
+                writes.areAllReceived(),
+                () -> collect(writes, onCollected, onTooOld));
+          } else {
+            onTooOld.run();
+          }
+        },
+        onTooOld);
   }
 
   final void finish(Consumer<List<HistoryFile>> keep) {
@@ -209,13 +240,13 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
             : setting.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
   }
 
-  private void onResult(ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
+  private void onResult(PeerMessage.Query query, ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
     if (result.status() == Status.OK) {
       wasOffered = true;
       progressMicros = context.now();
       onAnswer.accept(result);
-    } else if (result.status() == Status.TOO_OLD) {
-      onTooOld.run();
+    } else if (result.status() == Status.TOO_OLD || query instanceof PeerMessage.Exactly) {
+      onTooOld.run(); // A replica that lacks an exact version only says that it is not ready.
     } else if (!wasOffered) {
       abandon(End.UNANSWERED);
     } else if (context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {
@@ -232,11 +263,6 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
         query.from(id, number),
         result -> {
           List<Version> got = result.versions();
-          List<Version> kept = got.stream().filter(this::keeps).toList();
-          unwritten.addAll(kept);
-          unwrittenBytes +=
-              (long) VERSION_OVERHEAD_BYTES * kept.size() + ReadResult.valueBytes(kept);
-          versions += got.size();
           long nextId = result.nextId();
           long nextNumber =
               !got.isEmpty() && got.getLast().id() == nextId
@@ -246,13 +272,21 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
               nextId == 0
                   ? onCopied
                   : () -> copyFrom(nextId, nextNumber, query, onCopied, onTooOld);
-          if (!unwritten.isEmpty() && (nextId == 0 || unwrittenBytes >= fileBytes())) {
-            write(goOn);
-          } else {
-            goOn.run();
-          }
+          take(got, nextId == 0, goOn);
         },
         onTooOld);
+  }
+
+  private void take(List<Version> got, boolean isLast, Runnable goOn) {
+    List<Version> kept = got.stream().filter(this::keeps).toList();
+    unwritten.addAll(kept);
+    unwrittenBytes += (long) VERSION_OVERHEAD_BYTES * kept.size() + ReadResult.valueBytes(kept);
+    versions += got.size();
+    if (!unwritten.isEmpty() && (isLast || unwrittenBytes >= fileBytes())) {
+      write(goOn);
+    } else {
+      goOn.run();
+    }
   }
 
   /**
@@ -292,6 +326,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   }
 
   private static void visitAll(List<Version> versions, ObjectVisitor visitor) {
+    versions.sort(ORDER_OF_A_FILE);
     for (Version version : versions) {
       boolean deleted = version.kind() == Version.Kind.DELETED;
       visitor.visit(

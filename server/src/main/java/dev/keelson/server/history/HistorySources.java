@@ -10,7 +10,7 @@ public interface HistorySources {
   void readWithout(
       List<Integer> unasked,
       int shard,
-      PeerMessage.Past query,
+      PeerMessage.Query query,
       Consumer<PeerMessage.ReadResult> then);
 
   /** The peers that are not expected back, whose word no fetch should wait for. */

@@ -2,6 +2,7 @@ package dev.keelson.server.history;
 
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Gauge;
+import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -59,7 +60,7 @@ public final class HistoryUpkeep {
    */
   public HistoryUpkeep(
       CoreContext context,
-      LedgerView feed,
+      Feed feed,
       History history,
       List<PinHold> inherited,
       HistorySources peers,
@@ -74,7 +75,7 @@ public final class HistoryUpkeep {
     merger = new FileMerger(context, history);
     scrubber = new HistoryScrubber(context, history);
     backfill =
-        new Backfill(new Fetch.Setting(context, history, retention, this::pins, peers), applied);
+        new Backfill(new Fetch.Setting(context, feed, history, retention, this::pins, peers), applied);
     reads = new HistoryReads(context, feed, history, served);
   }
 

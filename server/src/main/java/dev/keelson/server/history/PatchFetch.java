@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Fetches one {@link Patch}, which reaches back to the start of a peer's span at most. The peer
  * reads its shard's part of a few files at a time, in order. The versions from before the patch
  * come last, and once.
+ *
+ * <p>A node that has had to copy its shard offers no stretch from before the copy's end, yet it may
+ * be the last with some version. So what nobody offers is put together version by version.
  */
 final class PatchFetch extends Fetch {
   private final long through;
@@ -48,15 +51,7 @@ final class PatchFetch extends Fetch {
       onTooOld(offered.from());
       return;
     }
-    // A patch is read on top of what follows it, so it must not be dropped later than that.
-    long closedMillis =
-        done != null
-            ? done.closedMillis()
-            : shard
-                .pieces(setting.history().spans)
-                .filter(piece -> piece.from() <= through && through <= piece.through())
-                .mapToLong(Stretch::closedMillis)
-                .reduce(Math.min(offered.closedMillis(), setting.history().nowMillis()), Math::min);
+    long closedMillis = done != null ? done.closedMillis() : closedBy(offered.closedMillis());
     long openedMillis = offered.part(from, end).openedMillis();
     copy(
         (id, number) -> new PeerMessage.VersionsIn(from, end, id, number),
@@ -71,6 +66,15 @@ final class PatchFetch extends Fetch {
           }
         },
         () -> onTooOld(from));
+  }
+
+  /** A patch is read on top of what follows it, so it must not be dropped later than that. */
+  private long closedBy(long millis) {
+    return shard
+        .pieces(setting.history().spans)
+        .filter(piece -> piece.from() <= through && through <= piece.through())
+        .mapToLong(Stretch::closedMillis)
+        .reduce(Math.min(millis, setting.history().nowMillis()), Math::min);
   }
 
   /** The horizon, or the end of what the node has before the hole. */
@@ -89,14 +93,31 @@ final class PatchFetch extends Fetch {
   private void onTooOld(long from) {
     if (done != null) {
       close(done);
-    } else {
+    } else if (wasOffered() || shard.shard == CommitLog.SHARD || !isWanted(setting.pins().get())) {
       giveUp(from);
+    } else {
+      pieceTogether();
+    }
+  }
+
+  private void pieceTogether() {
+    DecidedWrites writes = new DecidedWrites(setting.feed(), shard.shard, holeStart(), through);
+    Stretch all = new Stretch(writes.from(), through, Long.MAX_VALUE, closedBy(Long.MAX_VALUE));
+    Runnable onTooOld = () -> abandon(isPassed(all.from()) ? End.FAILED : End.GONE);
+    if (all.from() < through) {
+      collect(writes, () -> close(all, onTooOld), onTooOld);
+    } else {
+      giveUp(through);
     }
   }
 
   /** That peers lack what the horizon has passed says nothing about the rest. */
+  private boolean isPassed(long from) {
+    return from < setting.pins().get().horizon();
+  }
+
   private void giveUp(long from) {
-    if (from < setting.pins().get().horizon()) {
+    if (isPassed(from)) {
       abandon(End.FAILED);
     } else {
       abandonAsGone();
@@ -104,6 +125,10 @@ final class PatchFetch extends Fetch {
   }
 
   private void close(Stretch stretch) {
+    close(stretch, () -> giveUp(stretch.from()));
+  }
+
+  private void close(Stretch stretch, Runnable onTooOld) {
     Runnable finish =
         () ->
             finish(
@@ -115,7 +140,7 @@ final class PatchFetch extends Fetch {
           (id, number) ->
               new PeerMessage.Replaced(new long[] {stretch.from()}, through, id, number),
           finish,
-          () -> giveUp(stretch.from()));
+          onTooOld);
     }
   }
 }

@@ -520,29 +520,34 @@ final class Replica {
   private void resumeAfter(long applied) {
     Ledger.ShardNotes notes = feed.ledger().shard(shard);
     long windowEnd = Math.min(notes.replayThrough(), notes.floor());
-    if (copySince == WHOLE && notes.replayAfter() <= applied && applied < windowEnd) {
+    if (applied < windowEnd) {
       state = State.CATCHING_UP;
-      clearQueue();
+      long after = jump(applied, notes.replayAfter());
       replayThrough = windowEnd;
-      feed.replay(shard, applied, windowEnd, this::onDecision);
+      feed.replay(shard, after, windowEnd, this::onDecision);
     } else {
       followFeedAfter(applied);
     }
   }
 
   private void followFeedAfter(long applied) {
-    long floor = feed.ledger().shard(shard).floor();
-    if (applied < floor && copySince == WHOLE) {
+    long after = jump(applied, feed.ledger().shard(shard).floor());
+    replayThrough = NONE;
+    feed.replay(shard, after, this::onDecision);
+  }
+
+  /** Returns the number to go on from. What it passes over to reach the kept ones, it copies. */
+  private long jump(long applied, long keptAfter) {
+    if (applied < keptAfter && copySince == WHOLE) {
       copySince = applied;
     }
     if (copySince != WHOLE) {
-      beginCopy(Math.max(applied, floor));
+      beginCopy(Math.max(applied, keptAfter));
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
     clearQueue();
-    replayThrough = NONE;
-    feed.replay(shard, Math.max(applied, floor), this::onDecision);
+    return Math.max(applied, keptAfter);
   }
 
   private void beginCopy(long applied) {

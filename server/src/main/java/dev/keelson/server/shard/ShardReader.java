@@ -110,7 +110,7 @@ public final class ShardReader implements HistorySources {
 
   @Override
   public void readWithout(
-      List<Integer> unasked, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
+      List<Integer> unasked, int shard, Query query, Consumer<ReadResult> then) {
     start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
   }
 
