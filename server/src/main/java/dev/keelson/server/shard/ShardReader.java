@@ -191,16 +191,16 @@ public final class ShardReader implements HistorySources {
       List<Integer> unasked,
       Consumer<ReadResult> then) {
     Topology topology = feed.ledger().topology();
-    List<Integer> nodes = holders(topology, shard, query);
+    List<Integer> nodes = holders(topology, shard);
     if (mirror != null && topology.hasMirrors()) {
       if (query instanceof PeerMessage.RangeAt && mirror.isAtThisSite(shard)) {
         nodes.clear();
       }
-      nodes.addAll(0, holders(topology.mirrors(), shard, query));
+      nodes.addAll(0, holders(topology.mirrors(), shard));
       nodes.removeIf(mirror::isLeftBehind);
     } else if (shard == CommitLog.SHARD && topology.hasMirrors() && isOfThisEra(query)) {
       // While a switch-over moves the votes, a commit's record may reach only the old site.
-      nodes.addAll(holders(topology.mirrors(), shard, query));
+      nodes.addAll(holders(topology.mirrors(), shard));
     }
     nodes.removeAll(unasked);
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
@@ -227,7 +227,7 @@ public final class ShardReader implements HistorySources {
   }
 
   /** Those of one site, the best first. */
-  private List<Integer> holders(Topology site, int shard, Query query) {
+  private List<Integer> holders(Topology site, int shard) {
     Topology.Placement placement = shard == CommitLog.SHARD ? null : site.shards().get(shard);
     List<Integer> nodes =
         new ArrayList<>(
@@ -237,9 +237,6 @@ public final class ShardReader implements HistorySources {
     Collections.rotate(nodes, rotation++);
     if (placement != null) {
       nodes.addAll(placement.formerReplicas());
-      if (query instanceof PeerMessage.Exactly) {
-        nodes.removeAll(placement.donors()); // The replicas have checkpointed all their writes.
-      }
     }
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
