@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._codec import Codec, Reading
@@ -130,20 +130,43 @@ class Query(Generic[T]):
         view._check_queryable(self._arguments["table"], self._arguments.get("fields", []))
         cursor = view._take_cursor()
         first = view._call("tableQuery", cursor=cursor, limit=_FIRST_BATCH, **self._arguments)
-        return self._read_on(view, cursor, first["objects"])
+        return _Members(view, self._target, cursor, first["objects"])
 
-    def _read_on(self, view: View, cursor: int, ids: list[int]) -> Iterator[Ref[T]]:
-        limit = _FIRST_BATCH
-        try:
-            while True:
-                for id in ids:
-                    yield Ref(self._target, id)
-                if len(ids) < limit:
-                    return
-                limit = min(4 * limit, _LARGEST_BATCH)
-                ids = view._call("tableNext", cursor=cursor, limit=limit)["objects"]
-        finally:
-            view._free_cursors.append(cursor)
+
+class _Members(Iterator[Ref[T]]):
+    """A query's result, which comes in growing batches unless all of it is asked for."""
+
+    def __init__(self, view: View, target: type[T], cursor: int, first: list[int]) -> None:
+        self._wishes = {"toTheEnd": False}
+        self._refs = _read_on(view, target, cursor, first, self._wishes)
+
+    def __next__(self) -> Ref[T]:
+        return next(self._refs)
+
+    def __length_hint__(self) -> int:
+        """`list`, `tuple` and `sorted` ask this, and then read to the end."""
+        self._wishes["toTheEnd"] = True
+        return 0
+
+    def close(self) -> None:
+        self._refs.close()
+
+
+def _read_on(
+    view: View, target: type[T], cursor: int, ids: list[int], wishes: dict[str, bool]
+) -> Generator[Ref[T], None, None]:
+    limit = _FIRST_BATCH
+    try:
+        while True:
+            for id in ids:
+                yield Ref(target, id)
+            if len(ids) < limit:
+                return
+            to_the_end, wishes["toTheEnd"] = wishes["toTheEnd"], False
+            limit = _LARGEST_BATCH if to_the_end else min(4 * limit, _LARGEST_BATCH)
+            ids = view._call("tableNext", cursor=cursor, limit=limit, toTheEnd=to_the_end)["objects"]
+    finally:
+        view._free_cursors.append(cursor)
 
 
 class Table(Handle, Generic[T]):

@@ -67,6 +67,7 @@ class View:
         """The members that it finds now. Later writes do not change them.
 
         They are read in growing batches as they are consumed, which must be inside the body.
+        `list`, `sorted` and `get_all` fetch them together, which saves round trips.
         """
         return checked(query, Query)._run(self)
 
@@ -127,7 +128,7 @@ class View:
         self, refs: Iterable[Ref[T]], batch: int = _BATCH_OBJECTS
     ) -> Iterator[tuple[Ref[T], Copy | None]]:
         """Holds one answer of the bridge at a time, which stops at a few megabytes."""
-        refs = [checked(ref, Ref) for ref in refs]
+        refs = [checked(ref, Ref) for ref in list(refs)]  # So a query is read at once.
         done = 0
         while done < len(refs):
             some = refs[done : done + batch]

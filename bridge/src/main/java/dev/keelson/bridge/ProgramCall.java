@@ -23,7 +23,7 @@ record ProgramCall(long id, String op, JsonNode arguments) {
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal area \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
-          types defaults cursor indexes at values announce records commit maxAgeMillis known\
+          types defaults cursor indexes at values announce records commit maxAgeMillis known toTheEnd\
           """
               .split(" "));
 

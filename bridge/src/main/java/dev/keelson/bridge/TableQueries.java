@@ -8,6 +8,7 @@ import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -70,7 +71,14 @@ final class TableQueries {
     if (members == null) {
       throw new IllegalArgumentException("This run has no unfinished query with cursor " + cursor);
     }
-    return take(cursor, members, limit);
+    return take(cursor, call.flag("toTheEnd") ? readAtOnce(members) : members, limit);
+  }
+
+  /** Asked for all that is left, a query fetches it together, and not in rounds that grow. */
+  private static Iterator<Ref<Document>> readAtOnce(Iterator<Ref<Document>> members) {
+    List<Ref<Document>> rest = new ArrayList<>();
+    members.forEachRemaining(rest::add);
+    return rest.iterator();
   }
 
   /** A query that fails loses its cursor, since going on would leave out a part of its answer. */

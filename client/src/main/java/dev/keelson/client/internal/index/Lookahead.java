@@ -39,6 +39,7 @@ public final class Lookahead {
   private record Visit(Progress of, long node, KeyRange range, boolean isLeaf) {}
 
   private final View view;
+  private final WholeLevels wholeLevels;
   private final KeyRange range;
   private final boolean ascending;
   private final BooleanSupplier readsToTheEnd;
@@ -47,10 +48,15 @@ public final class Lookahead {
   /** For each tree, in the next round. */
   private int leaves;
 
-  /** The trees must be of one view. */
+  /**
+   * The trees must be of one view.
+   *
+   * @param allRoots those of all trees of their index
+   */
   public Lookahead(
-      List<Tree> trees, KeyRange range, boolean ascending, BooleanSupplier readsToTheEnd) {
+      List<Tree> trees, List<Long> allRoots, KeyRange range, boolean ascending, BooleanSupplier readsToTheEnd) {
     this.view = trees.getFirst().view();
+    this.wholeLevels = new WholeLevels(trees.getFirst(), allRoots);
     this.range = range;
     this.ascending = ascending;
     this.readsToTheEnd = readsToTheEnd;
@@ -75,6 +81,11 @@ public final class Lookahead {
     }
   }
 
+  /** A scan is about to read this node, which no round may have fetched. */
+  void beforeReading(long node) {
+    wholeLevels.beforeReading(node);
+  }
+
   private void fetchRound() {
     List<Visit> level = new ArrayList<>();
     for (Progress each : byRoot.values()) {
@@ -87,8 +98,10 @@ public final class Lookahead {
     int most = readsToTheEnd.getAsBoolean() ? share : Math.min(leaves, share);
     leaves = Math.min(leaves * GROWTH, MOST_LEAVES);
     while (!level.isEmpty()) {
-      if (level.size() > 1 && view instanceof BaseView base) {
-        base.prefetchSparse(level.stream().mapToLong(Visit::node).toArray());
+      long[] nodes = level.stream().mapToLong(Visit::node).toArray();
+      wholeLevels.beforeReading(nodes);
+      if (nodes.length > 1 && view instanceof BaseView base) {
+        base.prefetchSparse(nodes);
       }
       level = childrenOf(level, most);
     }

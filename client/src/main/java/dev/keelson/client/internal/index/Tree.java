@@ -4,6 +4,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Contention;
+import dev.keelson.client.internal.view.BaseView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,15 +52,25 @@ public final class Tree implements Entries {
 
   @Override
   public long get(Object key) {
-    return leafFor(key).node.idOf(key);
+    if (!(view instanceof BaseView base && base.isDistant())) {
+      return leafFor(key).node.idOf(key);
+    }
+    WholeLevels levels = new WholeLevels(this, List.of(root()));
+    levels.beforeReading(root());
+    return leafFor(key, levels::beforeReading).node.idOf(key);
   }
 
   /** The leaf where a key is or would be. */
   public Stored leafFor(Object key) {
+    return leafFor(key, id -> {});
+  }
+
+  private Stored leafFor(Object key, LongConsumer beforeReading) {
     long id = root();
     Node node = load(id);
     while (!node.isLeaf()) {
       id = node.id(node.childFor(key));
+      beforeReading.accept(id);
       node = load(id);
     }
     return new Stored(id, node);
@@ -156,6 +168,10 @@ public final class Tree implements Entries {
       contention.onPassed(id);
     }
     return node;
+  }
+
+  Node decode(byte[] value) {
+    return form.decode(value);
   }
 
   /** Whether other writers are in the way at this node. */

@@ -77,7 +77,8 @@ public final class TreeScan implements Entries.Scan {
     readsToTheEnd = true;
   }
 
-  private Node load(long id) {
+  private Node load(Lookahead ahead, long id) {
+    ahead.beforeReading(id);
     nodeListener.accept(id);
     return tree.load(id);
   }
@@ -95,12 +96,12 @@ public final class TreeScan implements Entries.Scan {
 
   private void nextLeaf() {
     if (lookahead == null) {
-      lookahead = new Lookahead(List.of(tree), range, ascending, () -> readsToTheEnd);
+      lookahead = new Lookahead(List.of(tree), List.of(tree.root()), range, ascending, () -> readsToTheEnd);
     }
     lookahead.beforeLeaf(tree.root(), rest);
     Cut fence = ascending ? rest.to() : rest.from();
     long id = tree.root();
-    Node node = load(id);
+    Node node = load(lookahead, id);
     while (!node.isLeaf()) {
       int first = node.childAbove(rest.from());
       int last = node.childBelow(rest.to());
@@ -108,7 +109,7 @@ public final class TreeScan implements Entries.Scan {
         fence = Cut.below(node.key(ascending ? first + 1 : last));
       }
       id = node.id(ascending ? first : last);
-      node = load(id);
+      node = load(lookahead, id);
     }
     leaf = node;
     leafId = id;

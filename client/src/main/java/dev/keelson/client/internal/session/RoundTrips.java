@@ -18,6 +18,8 @@ public final class RoundTrips {
 
   private static final double FETCH_WEIGHT = 1.0 / 8;
 
+  public final WaitCredit credit = new WaitCredit(this);
+
   private volatile double passedOnShare = 1;
   private long samples;
   private long periodStartNanos;

@@ -26,7 +26,7 @@ record BoxQuery(
   Entries.Scan scan() {
     double[] box = Grid.box(spec.cornersOf(numbers));
     double[] searched = Grid.box(cornersInIndex());
-    Lookahead lookahead = reader.lookahead(index.trees(), Grid.rangeOf(searched), true);
+    Lookahead lookahead = reader.lookahead(index, index.trees(), Grid.rangeOf(searched), true);
     boolean keysTell = !mayPartByRounding() && !mayMeetByDefault(index.spec(), spec);
     boolean mayLackEntries = mayMeetByDefault(spec, index.spec());
     TableReader entries =

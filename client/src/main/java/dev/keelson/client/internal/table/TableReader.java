@@ -268,14 +268,14 @@ public record TableReader(
                 definition.ready()));
   }
 
-  Lookahead lookahead(List<IndexId> stripes, KeyRange range, boolean ascending) {
+  Lookahead lookahead(StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
     List<Tree> stored = stripes.stream().map(stripe -> new Tree(internals, stripe)).toList();
-    return new Lookahead(stored, range, ascending, readsToTheEnd);
+    return new Lookahead(stored, index.roots(), range, ascending, readsToTheEnd);
   }
 
   private Entries.Scan scan(
       long table, StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
-    return scan(table, index, stripes, range, ascending, lookahead(stripes, range, ascending));
+    return scan(table, index, stripes, range, ascending, lookahead(index, stripes, range, ascending));
   }
 
   Entries.Scan scan(

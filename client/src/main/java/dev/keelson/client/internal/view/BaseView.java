@@ -83,6 +83,26 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     return false;
   }
 
+  /** Whether what the cache lacks comes into it over a long link. */
+  public boolean isDistant() {
+    return false;
+  }
+
+  /** Whether the cache has heard of some version of this object. It does not count as a read. */
+  public final boolean isKnown(long id) {
+    cache.unloaded.load(Ids.page(id));
+    return cache.page(Ids.page(id)) instanceof Page holder && (holder.known() & Ids.bit(id)) != 0;
+  }
+
+  /** The newest cached value, which may not be this view's. It does not count as a read. */
+  public final byte @Nullable [] peek(long id) {
+    return session.<byte @Nullable []>callInOrder(
+        () ->
+            cache.page(Ids.page(id)) instanceof Page holder && (holder.known() & Ids.bit(id)) != 0
+                ? holder.head(Ids.slot(id)).value()
+                : null);
+  }
+
   /** Throws if the view has ended. */
   public void checkOpen() {}
 

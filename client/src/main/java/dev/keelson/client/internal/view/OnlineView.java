@@ -108,6 +108,13 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     snapshot = number;
   }
 
+  @Override
+  public final boolean isDistant() {
+    return session.roundTrips.isDistant()
+        && (!session.hasSite() || session.roundTrips.isSiteCold())
+        && !isOffline();
+  }
+
   /** For a view that the application keeps open. It waits after each fetch, and at its end. */
   public final void awaitPicturesFrom(Refiller refiller) {
     this.refiller = refiller;

@@ -73,6 +73,11 @@ public class OverlayView extends BaseView {
   }
 
   @Override
+  public boolean isDistant() {
+    return below.isDistant();
+  }
+
+  @Override
   public void locate(long id, Need need) {
     Written written = need == Need.VERSION ? null : overlay.find(id);
     if (written != null) {
