@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
@@ -94,6 +95,41 @@ class RevertTest {
     assertThat(revert("--apply").succeeds()).contains("undone already", "Sum " + weight.id());
     assertThat(saved()).extracting(Part::kg).containsOnly(0);
     assertThat(ann.<Long>read(weight::get)).isZero();
+  }
+
+  @Test
+  void thePartsOfALargeUndoCountOnlyTogether() {
+    List<Long> large =
+        IntStream.range(0, 70)
+            .mapToObj(_ -> ann.raw().update(tx -> tx.create(new byte[1_000_000])))
+            .toList();
+    long mistake = script.raw().write(tx -> large.forEach(tx::delete));
+    long lastPart = script.history().undo(mistake);
+    setKg(script, parts.get(0), 5);
+
+    for (long since : List.of(mistake, lastPart - 1)) {
+      keelson("revert", "--author=script", "--since", since, "--apply", cluster)
+          .failsWith("a part of the undo of commit " + mistake);
+    }
+    assertThat(revert("--apply").succeeds()).contains(mistake + " has been undone already");
+    assertThat(saved()).extracting(Part::kg).containsOnly(0);
+    assertThat(large).allMatch(id -> ann.raw().read(view -> view.version(id) <= lastPart));
+
+    ann.history().undo(lastPart);
+    revert("--apply").failsWith("not all are in force");
+  }
+
+  @Test
+  void aCommitWhoseUndoIsUnfinishedIsRefused() {
+    long mistake = setKg(script, parts.get(0), 5);
+    ann.raw()
+        .write(
+            tx -> {
+              tx.create(new byte[1]);
+              tx.setMessage(UndoCommits.messageOfPart(mistake, 1, 2));
+            });
+
+    revert("--apply").failsWith("not all are in force");
   }
 
   @Test

@@ -24,9 +24,20 @@ public record TakeOver(long era, long lastKept, long resumedAt, long millis) {
     return Math.ceilDiv(lastKept + FEWEST_SKIPPED, STEP) * STEP;
   }
 
-  /** The last number, up to this commit's, from which a take-over may have gone on. */
-  public static long lastResumable(long commit) {
-    return commit - commit % STEP;
+  /**
+   * The number after which the log has so many lines up to this one. It may be negative.
+   *
+   * @param all oldest first
+   */
+  public static long countBack(long from, long lines, List<TakeOver> all) {
+    for (TakeOver one : all.reversed()) {
+      long since = Math.max(0, from - one.resumedAt + 1);
+      if (from > one.lastKept && lines >= since) {
+        lines -= since;
+        from = one.lastKept;
+      }
+    }
+    return from - lines;
   }
 
   /** The one of these that lost a commit with this number, if there was such a commit; or null. */

@@ -6,10 +6,12 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.protocol.TakeOver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -56,6 +58,7 @@ public final class SheetChanges {
                 throw new CommandException("The file was written from another database.");
               }
               try (Snapshot then = snapshotFor(db, commit)) {
+                refuseIfLost(db, commit);
                 lines.stream()
                     .gather(Gatherers.windowFixed(FETCHED_TOGETHER))
                     .forEach(some -> compare(some, then));
@@ -97,6 +100,15 @@ public final class SheetChanges {
       return db.raw().history().asOf(commit);
     } catch (SnapshotTooOldException e) {
       return db.raw().snapshot();
+    }
+  }
+
+  /** An object's version may then be old, and still not be the one that the sheet was given. */
+  private static void refuseIfLost(Keelson db, long commit) {
+    if (TakeOver.thatLost(commit, ((Client) db.raw()).session.takeOvers()) != null) {
+      throw new CommandException(
+          "The file was written at commit %d, which a take-over has lost. Query again."
+              .formatted(commit));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.TypedFormat;
 import dev.keelson.client.internal.view.StructureParts;
@@ -122,10 +123,8 @@ public final class LogCommand extends Subcommand {
       if (id == 0 && author != null) {
         printByAuthor(history, after, newest, most);
       } else if (id == 0) {
-        printCommits(
-            history,
-            after < 0 || after < newest - most ? keptFrom(history, newest - most, newest) : after,
-            newest);
+        long start = TakeOver.countBack(newest, most, ((Client) database).session.takeOvers());
+        printCommits(history, after < 0 || after < start ? keptFrom(history, start) : after, newest);
       } else {
         printVersions(history, id, after, newest, most);
       }
@@ -137,23 +136,23 @@ public final class LogCommand extends Subcommand {
   }
 
   /** Asks where the history begins only if it must, since that needs every node's answer. */
-  private static long keptFrom(History history, long wanted, long newest) {
+  private static long keptFrom(History history, long wanted) {
     if (wanted > 0) {
       try {
         history.commit(wanted);
         return wanted;
       } catch (SnapshotTooOldException ignored) {
-        // It begins later, or a take-over skipped that number.
+        // It begins later.
       }
     }
-    long oldest = history.oldest();
-    return wanted <= oldest ? oldest : Math.max(wanted, TakeOver.lastResumable(newest) - 1);
+    return Math.max(wanted, history.oldest());
   }
 
   private void printCommits(History history, long after, long newest) {
     history
         .commitsAfter(after)
         .limit(Math.max(0, newest - after))
+        .takeWhile(commit -> commit.number() <= newest)
         .takeWhile(commit -> commit.number() % 1024 != 0 || !out().checkError())
         .forEach(commit -> print(commit, summary(commit)));
   }

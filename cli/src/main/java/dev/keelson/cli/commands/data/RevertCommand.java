@@ -11,16 +11,11 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.internal.Client;
-import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.DryRun;
 import dev.keelson.client.internal.work.Revert;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.SequencedSet;
-import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,40 +63,17 @@ public final class RevertCommand extends Subcommand {
     try (Database database = connection.connect()) {
       UnfinishedRestore.refuse(database);
       History history = database.history();
-      List<Long> commits =
-          standingCommits(history, since.commitOrStartIn(history), until.commitIn(history));
+      long after = since.commitOrStartIn(history);
+      StandingCommits standing = new StandingCommits(author, until.commitIn(history));
+      history.commitsAfter(after).forEach(standing::add);
+      List<Long> commits = standing.commits();
+      standing.undone().forEach(each -> out().printf("Commit %d has been undone already.%n", each));
       if (commits.isEmpty()) {
         throw new CommandException("\"" + author + "\" has no commit to revert in that span.");
       }
       revert(database, commits);
     }
     return 0;
-  }
-
-  /** A commit and its undo cancel out, whoever made the undo. */
-  private List<Long> standingCommits(History history, long after, long last) {
-    SequencedSet<Long> standing = new TreeSet<>();
-    Map<Long, Long> toggles = new HashMap<>();
-    history
-        .commitsAfter(after)
-        .forEach(
-            commit -> {
-              Long original = toggles.get(UndoCommits.undoneBy(commit.message()));
-              if (original != null) {
-                toggles.put(commit.number(), original);
-                if (!standing.remove(original)) {
-                  standing.add(original);
-                }
-              } else if (commit.number() <= last && commit.author().equals(author)) {
-                toggles.put(commit.number(), commit.number());
-                standing.add(commit.number());
-              }
-            });
-    new TreeSet<>(toggles.values())
-        .stream()
-            .filter(commit -> !standing.contains(commit))
-            .forEach(commit -> out().printf("Commit %d has been undone already.%n", commit));
-    return List.copyOf(standing);
   }
 
   private void revert(Database database, List<Long> commits) {

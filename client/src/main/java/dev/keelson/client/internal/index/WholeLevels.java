@@ -53,7 +53,7 @@ final class WholeLevels {
     if (isLaterQuery == null) {
       isLaterQuery = roots.stream().anyMatch(view::isKnown);
     }
-    view.session.roundTrips.credit.onWait();
+    view.earnByWaiting();
     List<Long> along = isLaterQuery ? payForLevels(view) : List.of();
     if (!along.isEmpty()) {
       view.prefetchSparse(
@@ -78,7 +78,7 @@ final class WholeLevels {
       List<Long> lacking = level.nodes.stream().filter(id -> !view.isKnown(id)).toList();
       long each = OVERHEAD_BYTES + meanBytes(view, level.nodes);
       if (each * level.nodes.size() > most
-          || !view.session.roundTrips.credit.trySpend(each * lacking.size())) {
+          || !view.tryToAfford(each * lacking.size())) {
         break;
       }
       along.addAll(lacking);

@@ -50,6 +50,12 @@ public final class UndoCommits {
     return undo.matches() && isLast(undo) ? Long.parseLong(undo.group(1)) : 0;
   }
 
+  /** The commit of whose undo one with this message is a part. Otherwise 0. */
+  public static long partlyUndoneBy(String message) {
+    Matcher undo = UNDO.matcher(message);
+    return undo.matches() && undo.group(2) != null ? Long.parseLong(undo.group(1)) : 0;
+  }
+
   private static boolean isLast(Matcher undo) {
     return Objects.equals(undo.group(2), undo.group(3));
   }

@@ -88,6 +88,16 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     return false;
   }
 
+  /** Notes a wait for a few objects, during which a long link could have carried many. */
+  public final void earnByWaiting() {
+    session.roundTrips.credit.onWait();
+  }
+
+  /** Spends what waits have earned on so many bytes, if it is enough. */
+  public final boolean tryToAfford(long bytes) {
+    return session.roundTrips.credit.trySpend(bytes);
+  }
+
   /** Whether the cache has heard of some version of this object. It does not count as a read. */
   public final boolean isKnown(long id) {
     cache.unloaded.load(Ids.page(id));

@@ -14,6 +14,7 @@ import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,8 +136,12 @@ public record PastReads(
     fetcher.persist(read, deadlines, () -> false);
   }
 
-  private static SnapshotTooOldException tooOld(long commit) {
-    return new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
+  private SnapshotTooOldException tooOld(long commit) {
+    return new SnapshotTooOldException(
+        TakeOver.thatLost(commit, session.takeOvers()) instanceof TakeOver loss
+            ? "Commit %d is not in this database, since a take-over went on from commit %d"
+                .formatted(commit, loss.lastKept())
+            : "The history no longer reaches back to commit " + commit);
   }
 
   ValueFormat format() {
