@@ -124,7 +124,8 @@ public final class LogCommand extends Subcommand {
         printByAuthor(history, after, newest, most);
       } else if (id == 0) {
         long start = TakeOver.countBack(newest, most, ((Client) database).session.takeOvers());
-        printCommits(history, after < 0 || after < start ? keptFrom(history, start) : after, newest);
+        printCommits(
+            history, after < 0 || after < start ? keptFrom(history, start) : after, newest);
       } else {
         printVersions(history, id, after, newest, most);
       }

@@ -71,7 +71,11 @@ final class StandingCommits {
   }
 
   List<Long> undone() {
-    return origins.values().stream().filter(each -> !standing.contains(each)).distinct().sorted().toList();
+    return origins.values().stream()
+        .filter(each -> !standing.contains(each))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static CommandException partlyUndone(long commit) {

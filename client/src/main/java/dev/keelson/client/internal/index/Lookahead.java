@@ -54,7 +54,11 @@ public final class Lookahead {
    * @param allRoots those of all trees of their index
    */
   public Lookahead(
-      List<Tree> trees, List<Long> allRoots, KeyRange range, boolean ascending, BooleanSupplier readsToTheEnd) {
+      List<Tree> trees,
+      List<Long> allRoots,
+      KeyRange range,
+      boolean ascending,
+      BooleanSupplier readsToTheEnd) {
     this.view = trees.getFirst().view();
     this.wholeLevels = new WholeLevels(trees.getFirst(), allRoots);
     this.range = range;

@@ -96,7 +96,8 @@ public final class TreeScan implements Entries.Scan {
 
   private void nextLeaf() {
     if (lookahead == null) {
-      lookahead = new Lookahead(List.of(tree), List.of(tree.root()), range, ascending, () -> readsToTheEnd);
+      lookahead =
+          new Lookahead(List.of(tree), List.of(tree.root()), range, ascending, () -> readsToTheEnd);
     }
     lookahead.beforeLeaf(tree.root(), rest);
     Cut fence = ascending ? rest.to() : rest.from();

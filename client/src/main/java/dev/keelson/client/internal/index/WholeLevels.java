@@ -77,8 +77,7 @@ final class WholeLevels {
     for (Level level = new Level(roots, true); !level.nodes.isEmpty(); level = below(view, level)) {
       List<Long> lacking = level.nodes.stream().filter(id -> !view.isKnown(id)).toList();
       long each = OVERHEAD_BYTES + meanBytes(view, level.nodes);
-      if (each * level.nodes.size() > most
-          || !view.tryToAfford(each * lacking.size())) {
+      if (each * level.nodes.size() > most || !view.tryToAfford(each * lacking.size())) {
         break;
       }
       along.addAll(lacking);

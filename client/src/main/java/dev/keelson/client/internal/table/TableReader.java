@@ -275,7 +275,8 @@ public record TableReader(
 
   private Entries.Scan scan(
       long table, StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
-    return scan(table, index, stripes, range, ascending, lookahead(index, stripes, range, ascending));
+    return scan(
+        table, index, stripes, range, ascending, lookahead(index, stripes, range, ascending));
   }
 
   Entries.Scan scan(
