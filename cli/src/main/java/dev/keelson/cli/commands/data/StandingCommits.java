@@ -40,9 +40,11 @@ final class StandingCommits {
     long undone = UndoCommits.undoneBy(commit.message());
     long inParts = UndoCommits.partlyUndoneBy(commit.message());
     long target = Math.max(undone, inParts);
-    if (originsOfParts.get(target) instanceof Long origin) {
-      throw partlyUndone(origin);
-    } else if (origins.get(target) instanceof Long origin) {
+    Long ofPart = originsOfParts.get(target);
+    Long origin = origins.get(target);
+    if (ofPart != null) {
+      throw partlyUndone(ofPart);
+    } else if (origin != null) {
       (inParts == 0 ? origins : originsOfParts).put(commit.number(), origin);
       if (undone == 0) {
         partlyUndone.add(origin);
