@@ -91,25 +91,35 @@ public sealed interface TakeOverPlan {
       candidate = byLog().compare(holder, candidate) < 0 ? holder : candidate;
     }
     long end = candidate.held().index();
-    // Only a node that was cut off from the others of its site can have gone further.
+    // A node has gone further if it copies after an outage, or was cut off from its site.
     List<MirrorState> within = site.stream().filter(one -> one.appliedIndex() <= end).toList();
     return within.size() < site.size()
-        ? ofSite(within)
-        : new Ready(
-            site,
-            candidate,
-            site.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
-            site.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow());
+        ? ofPart(within, site)
+        : ready(site, candidate, site);
+  }
+
+  /** Those that are left out may know best what will be lost. */
+  private static TakeOverPlan ofPart(List<MirrorState> part, List<MirrorState> site) {
+    TakeOverPlan plan = ofSite(part);
+    return plan instanceof Ready ready ? ready(ready.nodes, ready.candidate, site) : plan;
+  }
+
+  private static Ready ready(List<MirrorState> nodes, MirrorState candidate, List<MirrorState> all) {
+    return new Ready(
+        nodes,
+        candidate,
+        all.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
+        all.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow());
   }
 
   /** Nodes that copy after an outage know of shards that those with the last cut never had. */
   private static TakeOverPlan withoutFurthest(List<MirrorState> site, int shard) {
     List<MirrorState> earlier = site.stream().filter(one -> one.shards().size() <= shard).toList();
-    return ofSite(earlier) instanceof Ready ready
+    return ofPart(earlier, site) instanceof Ready ready
         ? ready
         : new Objection(
-            ("No mirror has all of shard %d, since they were still copying it. Bring the main site"
-                    + " back, or restore a backup, or run `keelson salvage` on the nodes' folders.")
+            ("No mirror has all of shard %d and its history, since they were still copying. Start"
+                    + " any that is down. Or bring the main site back, or restore a backup, or run `keelson salvage` on the nodes' folders.")
                 .formatted(shard));
   }
 

@@ -156,6 +156,17 @@ final class TwoSites {
     return plan;
   }
 
+  /** What the command says without `--accept-loss`. */
+  TakeOverPlan planTakeOver() {
+    Workstation operator = cluster.addWorkstation();
+    return operator.call(
+        () -> {
+          try (AdminClient admin = AdminClient.connect(optionsFor(second), operator)) {
+            return admin.takeOver().plan();
+          }
+        });
+  }
+
   Supplier<TakeOverPlan> startTakeOver(Workstation operator, List<Machine> site, Machine... gone) {
     ClientOptions options = optionsFor(site);
     return operator.submit(

@@ -19,7 +19,17 @@ import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import dev.keelson.simulation.world.Wreck;
+import dev.keelson.client.Baseline;
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.simulation.world.Disk;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,6 +40,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link between the sites was down for longer than the leader keeps its log. */
 class LongOutageTest {
+  private static final int OUTAGE_COMMITS = 1000;
+
   private final Scene scene = new Scene(cluster -> cluster.found(4, 3, 3), 64 << 10);
   private final World world = scene.world;
   private final Cluster cluster = scene.cluster;
@@ -37,11 +49,31 @@ class LongOutageTest {
   private final List<Machine> yard = sites.main();
   private final User ann = scene.connectAnywhere();
   private final long[] parts = ann.create(30);
+  private final long created = ann.call(db -> db.read(view -> view.commitNumber()));
+  private final Map<String, Long> baselines = new TreeMap<>();
 
   /** The mirrors to which no values come. */
   private Predicate<Machine> isStarved = _ -> false;
 
+  private Predicate<Machine> getsNoHistory = _ -> false;
   private long cut;
+
+  @BeforeEach
+  void filterReads() {
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return switch (message) {
+              case PeerMessage.ReadResult _ ->
+                  to <= yard.size() || !isStarved.test(cluster.machine(to));
+              case PeerMessage.Read read when read.query() instanceof PeerMessage.Past ->
+                  from <= yard.size() || !getsNoHistory.test(cluster.machine(from));
+              default -> true;
+            };
+          }
+        });
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"-,-,-", "a,b,c,a,b,c", "a,b,c,c"})
@@ -108,28 +140,112 @@ class LongOutageTest {
     sites.awaitMirrored();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Mirrors copy the objects first, and a take-over goes on from those",
-      withExceptions = AssertionError.class)
-  void aTakeOverBeforeTheHistoryHasComeKeepsThatFromBeforeTheOutage() {
+  @ParameterizedTest
+  @CsvSource({"'-,-,-', false", "'-,-,-', true", "'a,b,c,a,b,c', false"})
+  void aTakeOverBeforeTheHistoryHasComeKeepsThatFromBeforeTheOutage(
+      String zones, boolean afterPowerCut) {
+    sufferOutage(zones);
+    getsNoHistory = _ -> true;
+    sites.mendLink();
+    world.run(60 * SECONDS);
+    assertThat(sites.second().getFirst().measure("versions_copied")).isPositive();
+    yard.forEach(Machine::crash);
+    if (afterPowerCut) {
+      sites.second().forEach(Machine::crash);
+      sites.second().forEach(Machine::start);
+    }
+
+    world.run(3 * SECONDS);
+
+    assertThat(sites.planTakeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Ready.class,
+            plan -> assertThat(plan.seenCommit()).isEqualTo(cut + OUTAGE_COMMITS));
+    assertThat(takeOverAndEmptyThoseLeftOut().candidate().held().commit()).isEqualTo(cut);
+    assertWholePast(cut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeOverHasTheOutageAndItsBaselinesOnceTheFirstMirrorHasTheHistory(boolean afterPowerCut) {
     sufferOutage("-,-,-");
-    cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Read read
-                && read.query() instanceof PeerMessage.Past
-                && to <= yard.size());
-          }
-        });
+    getsNoHistory = mirror -> !mirror.equals(sites.second().getFirst());
+    sites.mendLink();
+    scene.await("snapshots", () -> sites.second().stream().allMatch(this::hasJumped));
+    yard.forEach(Machine::crash);
+    if (afterPowerCut) {
+      sites.second().forEach(Machine::crash);
+      sites.second().forEach(Machine::start);
+    }
+
+    takeOver();
+
+    assertWholePast(cut + OUTAGE_COMMITS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 600, 1000, 1400, 1800, 2200, 2600, 3000, 3500, 4000, 5000, 7000})
+  void theHistoryIsWholeWheneverTheMainSiteIsLost(int millisAfterTheOutage) {
+    sufferOutage("-,-,-");
+    sites.mendLink();
+    world.run(millisAfterTheOutage * MILLIS);
+
+    assertWholePast(takeOverAndEmptyThoseLeftOut().candidate().held().commit());
+  }
+
+  @Test
+  void theOnlyWholeMirrorDoesNotGoFirstAfterASecondOutage() {
+    sufferOutage("-,-,-");
+    getsNoHistory = mirror -> !mirror.equals(sites.second().getFirst());
     sites.mendLink();
     scene.await("snapshots", () -> sites.second().stream().allMatch(this::hasJumped));
     world.run(3 * SECONDS);
+    sites.cutLink(Network.Cut.DROPS);
+    LongStream.range(0, OUTAGE_COMMITS).forEach(_ -> ann.increment(parts[0]));
+    getsNoHistory = _ -> true;
+    sites.mendLink();
+    world.run(10 * SECONDS);
+
+    assertThat(takeOverAndEmptyThoseLeftOut().candidate().held().commit())
+        .isEqualTo(cut + OUTAGE_COMMITS);
+    assertWholePast(cut + OUTAGE_COMMITS);
+  }
+
+  @Test
+  void aNewSiteIsNotReadyUntilItHasTheHistory() {
+    changeParts("during");
+    world.run(3 * SECONDS);
+    getsNoHistory = _ -> true;
+    Stream.of("", "", "").forEach(sites::addMirror);
+    world.run(60 * SECONDS);
+    assertThat(sites.second().getFirst().measure("versions_copied")).isPositive();
+    assertThat(sites.measure("mirror_ready")).isZero();
+
+    getsNoHistory = _ -> false;
+    scene.await("readiness", () -> sites.measure("mirror_ready") == 1);
+
+    assertWholePast(takeOver().candidate().held().commit());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first mirror has gone past the last cut, and the other is no majority",
+      withExceptions = AssertionError.class)
+  void aSiteWithAMirrorDownCanTakeOverWhileItCopies() {
+    copyWithAMirrorDown();
     takeOver();
-    User reader = scene.connect(sites.main().getLast(), _ -> TwoSites.optionsFor(sites.main()));
-    world.run(30 * SECONDS);
-    assertThat(reader.<Long>call(db -> db.history().oldest())).isLessThanOrEqualTo(cut);
+  }
+
+  @Test
+  void itCanOnceThatMirrorIsStarted() {
+    copyWithAMirrorDown();
+    yard.forEach(Machine::crash);
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+
+    sites.second().getLast().start();
+
+    takeOverAndEmptyThoseLeftOut();
+    assertWholePast(cut);
   }
 
   @Test
@@ -184,28 +300,87 @@ class LongOutageTest {
     sites.awaitMirrored();
   }
 
+  private void copyWithAMirrorDown() {
+    sufferOutage("-,-,-");
+    sites.second().getLast().crash();
+    isStarved = _ -> true;
+    sites.mendLink();
+    world.run(30 * SECONDS);
+  }
+
   /** Every part changes, and a shard is opened. A zone of "-" is none. */
   private void sufferOutage(String zones) {
     for (String zone : zones.split(",", -1)) {
       sites.addMirror(zone.replace("-", ""));
     }
+    keepBaseline("before");
     sites.awaitMirrored();
     cut = scene.leader().status().commitNumber();
     sites.cutLink(Network.Cut.DROPS);
     scene.order(scene.leader(), new Request.Admin.Provision(3, 1000));
-    for (int i = 0; i < 1000; i++) {
-      ann.increment(parts[i % parts.length]);
-    }
+    changeParts("during");
     world.run(3 * SECONDS);
+  }
+
+  private void changeParts(String baseline) {
+    for (int i = 0; i < OUTAGE_COMMITS; i++) {
+      ann.increment(parts[i % parts.length]);
+      if (i == OUTAGE_COMMITS / 2) {
+        keepBaseline(baseline);
+      }
+    }
+  }
+
+  private void keepBaseline(String name) {
+    long commit = scene.leader().status().commitNumber();
+    ann.call(db -> db.history().keep(name, commit));
+    baselines.put(name, commit);
+  }
+
+  /** The site must have every commit up to this one, and the baselines among them. */
+  private void assertWholePast(long last) {
+    world.run(60 * SECONDS); // The horizon would rise past a hole.
+    User reader = scene.connect(sites.main().getLast(), _ -> TwoSites.optionsFor(sites.main()));
+    assertThat(reader.<Long>call(db -> db.history().oldest())).isZero();
+    assertThat(
+            reader.<List<Long>>call(
+                db -> db.history().commitsAfter(0).map(Commit::number).limit(last).toList()))
+        .isEqualTo(LongStream.rangeClosed(1, last).boxed().toList());
+    baselines.forEach(
+        (name, commit) ->
+            assertThat(reader.<Optional<Long>>call(db -> db.history().baseline(name).map(Baseline::commit)))
+                .isEqualTo(Optional.of(commit).filter(_ -> commit <= last)));
+    LongStream.concat(LongStream.of(created, (created + last) / 2, last), baselines.values().stream().mapToLong(Long::longValue))
+        .filter(commit -> commit <= last)
+        .forEach(commit -> assertThat(reader.<Long>call(db -> sumAt(db, commit))).isEqualTo(commit - created));
+  }
+
+  /** Each commit has added one. */
+  private long sumAt(Database db, long commit) {
+    try (Snapshot past = db.history().asOf(commit)) {
+      return LongStream.of(parts).map(id -> past.get(id)[0]).sum();
+    }
+  }
+
+  /** They would halt, which ends a simulation. */
+  private TakeOverPlan.Ready takeOverAndEmptyThoseLeftOut() {
+    boolean[] mayLead = {false};
     cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.ReadResult
-                && to > yard.size()
-                && isStarved.test(cluster.machine(to)));
+            return mayLead[0] || from <= yard.size() || !(message instanceof PeerMessage.AskVote);
           }
         });
+    TakeOverPlan.Ready plan = takeOver();
+    for (Machine node : sites.main()) {
+      if (plan.nodes().stream().noneMatch(one -> one.node() == node.id())) {
+        node.replaceDisk(new Disk());
+        node.start();
+      }
+    }
+    mayLead[0] = true;
+    return plan;
   }
 
   private boolean hasJumped(Machine mirror) {
@@ -215,6 +390,7 @@ class LongOutageTest {
   private TakeOverPlan.Ready takeOver() {
     yard.forEach(Machine::crash);
     isStarved = _ -> false;
+    getsNoHistory = _ -> false;
     TakeOverPlan plan = sites.takeOver();
     assertThat(plan).isInstanceOf(TakeOverPlan.Ready.class);
     return (TakeOverPlan.Ready) plan;

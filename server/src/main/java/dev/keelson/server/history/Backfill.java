@@ -203,6 +203,20 @@ final class Backfill {
         lostBefore);
   }
 
+  /** Whether there is nothing more to fetch for a shard, by the rule that ends a move. */
+  boolean hasFinished(ShardHistory shard) {
+    long newest = applied.applyAsLong(shard.shard);
+    if (newest < 0 || !shard.ranges(history.spans).contains(newest)) {
+      return false;
+    }
+    Standing standing = standingOf(shard.shard);
+    return !standing.mayLack && !standing.awaitsRoom;
+  }
+
+  boolean isFetching() {
+    return !fetches.isEmpty();
+  }
+
   /** The pinned commits of which no peer that answers has some shard that this node lacks. */
   LongStream unobtainablePins() {
     return attempts.keySet().stream()

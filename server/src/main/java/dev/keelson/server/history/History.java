@@ -338,6 +338,7 @@ public final class History {
   public void onCopying(int shard, long wholeThrough, long applied) {
     coverageChanges++;
     copying.add(shard);
+    shard(shard).mending = ShardHistory.Mending.NEEDED;
     copiesFollowAfter.putIfAbsent(shard, applied);
     spans.forEach(span -> span.endAtCopy(shard, wholeThrough));
   }

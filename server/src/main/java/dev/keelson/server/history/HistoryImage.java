@@ -78,13 +78,15 @@ public record HistoryImage(
    * A {@link ShardHistory}.
    *
    * @param gaps the start and the end of each
+   * @param needsMending see {@link ShardHistory.Mending}
    */
   public record ShardImage(
       int shard,
       long forgotten,
       long[] gaps,
       List<PatchImage> patches,
-      @Since(FormatVersion.V0_5) List<ArchiveImage> archives) {}
+      @Since(FormatVersion.V0_5) List<ArchiveImage> archives,
+      @Since(value = FormatVersion.V0_7, droppable = true) boolean needsMending) {}
 
   /** An {@link Archive}. */
   public record ArchiveImage(long[] numbers, long base, List<HistoryFile.Image> files) {}

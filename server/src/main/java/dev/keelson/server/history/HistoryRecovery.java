@@ -4,6 +4,7 @@ import dev.keelson.server.history.HistoryImage.ArchiveImage;
 import dev.keelson.server.history.HistoryImage.PatchImage;
 import dev.keelson.server.history.HistoryImage.ShardImage;
 import dev.keelson.server.history.HistoryImage.SpanImage;
+import dev.keelson.server.history.ShardHistory.Mending;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.host.HistoryStore;
@@ -63,6 +64,7 @@ final class HistoryRecovery {
     for (int i = 0; i < listed.gaps().length; i += 2) {
       shard.addGap(listed.gaps()[i], listed.gaps()[i + 1]);
     }
+    shard.mending = listed.needsMending() ? Mending.NEEDED : Mending.DONE;
     List<PatchImage> copies = new ArrayList<>();
     for (PatchImage patch : listed.patches()) {
       if (patch.stretch().from() == patch.stretch().through()) {

@@ -1,6 +1,7 @@
 package dev.keelson.server.history;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.history.ShardHistory.Mending;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
@@ -91,7 +92,35 @@ public final class HistoryUpkeep {
     scrubber.tick();
     if (isCurrent) {
       backfill.tick(isCatchingUp);
+      reviewMending();
     }
+  }
+
+  /**
+   * Whether this disk has a shard's history and baselines, and the commit log. What no peer has, or
+   * what the disk has had no room for, is excused, but no baseline that a peer has.
+   */
+  public boolean isMended(int shard) {
+    return history.shard(shard).mending == Mending.DONE
+        && history.shard(CommitLog.SHARD).mending == Mending.DONE;
+  }
+
+  private void reviewMending() {
+    boolean isMirror = feed.ledger().topology().isMirror(context.node());
+    for (ShardHistory shard : history.shards()) {
+      if (shard.mending == Mending.NEEDED && backfill.hasFinished(shard)) {
+        shard.mending = Mending.FETCHED;
+      }
+      if (shard.mending == Mending.FETCHED && isMirror && !backfill.isFetching()) {
+        history.requestCheckpoint();
+      }
+    }
+  }
+
+  private void advanceMending(Mending from, Mending to) {
+    history.shards().stream()
+        .filter(shard -> shard.mending == from)
+        .forEach(shard -> shard.mending = to);
   }
 
   public void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
@@ -110,8 +139,10 @@ public final class HistoryUpkeep {
     Runnable fetchesSaved = backfill.afterCheckpoint();
     long serial = kept().lastSerial();
     cutBaseline = serial;
+    advanceMending(Mending.FETCHED, Mending.SAVING);
     return () -> {
       fetchesSaved.run();
+      advanceMending(Mending.SAVING, Mending.DONE);
       storedBaseline = serial;
     };
   }

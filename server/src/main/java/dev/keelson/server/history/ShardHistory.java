@@ -31,6 +31,16 @@ final class ShardHistory {
     }
   }
 
+  /** Whether what a copy or a gap passed over has been made good. A take-over needs that (I13). */
+  enum Mending {
+    NEEDED,
+    /** The node has all that its peers can give and its disk can hold. */
+    FETCHED,
+    /** The checkpoint under way says so. */
+    SAVING,
+    DONE
+  }
+
   /** More gaps than this are joined, oldest first. */
   private static final int MAX_GAPS = 256;
 
@@ -51,6 +61,8 @@ final class ShardHistory {
   /** What came before this number went for lack of room, and is fetched once there is plenty. */
   long displaced;
 
+  Mending mending = Mending.DONE;
+
   /** All numbers but the gaps, in which the replica missed versions that were replaced since. */
   private final Ranges applied = new Ranges();
 
@@ -67,6 +79,7 @@ final class ShardHistory {
    */
   void addGap(long from, long until) {
     if (from <= until && until > 0) {
+      mending = Mending.NEEDED;
       applied.remove(from, until);
       lastGapEnd = Math.max(lastGapEnd, until);
       List<Ranges.Range> ranges = applied.newestFirst();
@@ -209,7 +222,8 @@ final class ShardHistory {
             .map(
                 patch -> new PatchImage(patch.stretch, patch.files.images(), patch.files.listing()))
             .toList(),
-        archives.stream().filter(archive -> !archive.isRebased).map(Archive::image).toList());
+        archives.stream().filter(archive -> !archive.isRebased).map(Archive::image).toList(),
+        mending == Mending.NEEDED);
   }
 
   /** The start and the end of each. */

@@ -4,6 +4,7 @@ import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.server.wire.PeerMessage.MirrorProgress;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,11 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a site able to take over while it copies what it has missed. A node that takes a snapshot
- * of the log has no whole shard until its copy ends. So a <em>first group</em> with one mirror of
+ * of the log has no whole shard until it has copied the objects and then their history. So a <em>first group</em> with one mirror of
  * each shard goes ahead, while the others keep the last cut, and those then copy from it.
  *
- * <p>The group is one zone, or one node that has none. If no such group leaves most of the site and
+ * <p>The group is one zone, or one node that has none. One that has not ended an earlier copy is
+ * preferred, since another may be all that the site has. If no such group leaves most of the site and
  * most mirrors of each shard behind, all nodes copy at once. A node that has no room to copy keeps
  * what it has until the site can do without it.
  */
@@ -29,7 +31,7 @@ final class CopyOrder {
   }
 
   /** Whether this node may give up its state for the snapshot at this index. */
-  boolean mayJumpTo(long index, Topology second) {
+  boolean mayJumpTo(long index, Topology second, boolean isFull) {
     List<MirrorProgress> all =
         second.nodes().stream()
             .map(node -> site.fresh(node.id()))
@@ -38,7 +40,7 @@ final class CopyOrder {
     if (isWholeAt(index, all)) {
       // A take-over leaves out a node that has applied more than another shard's mirrors hold.
       return isWholeAt(all.stream().mapToLong(MirrorProgress::appliedIndex).max().orElse(0), all);
-    } else if (site.last(self) instanceof MirrorProgress own && own.isFull() && !own.copies()) {
+    } else if (isFull && !copies(self)) {
       return false;
     }
     List<Integer> first = firstGroup(second);
@@ -67,7 +69,7 @@ final class CopyOrder {
     }
     return zones.values().stream()
         .filter(group -> canGoFirst(group, second))
-        .findFirst()
+        .min(Comparator.comparing(group -> group.stream().noneMatch(this::copies)))
         .orElse(List.of());
   }
 
@@ -80,6 +82,10 @@ final class CopyOrder {
                   long ahead = shard.replicas().stream().filter(group::contains).count();
                   return ahead > 0 && shard.replicas().size() - ahead >= shard.majority();
                 });
+  }
+
+  private boolean copies(int node) {
+    return site.last(node) instanceof MirrorProgress progress && progress.copies();
   }
 
   private boolean isFull(int node) {

@@ -48,6 +48,13 @@ final class Sources implements ShardReader.MirrorSources {
     return site.isLeftBehind(node);
   }
 
+  @Override
+  public boolean mayLack(int node, int shard) {
+    return node != context.node()
+        && feed.ledger().topology().isMirror(node)
+        && !(site.fresh(node) instanceof MirrorProgress progress && progress.held().has(shard));
+  }
+
   /** Another node of this site that has, or is to get, the values of this entry; or 0. */
   int neighbourFor(int shard, Tail.Entry entry) {
     int holder = holderOf(shard, entry.index);

@@ -1,5 +1,6 @@
 package dev.keelson.server.shard;
 
+import dev.keelson.server.history.HistoryUpkeep;
 import dev.keelson.server.wire.Staged;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 public final class MirroredShards {
   private final Staging staging;
   private final IntFunction<@Nullable Replica> replicas;
+  private final HistoryUpkeep history;
 
-  MirroredShards(Staging staging, IntFunction<@Nullable Replica> replicas) {
+  MirroredShards(Staging staging, IntFunction<@Nullable Replica> replicas, HistoryUpkeep history) {
+    this.history = history;
     this.staging = staging;
     this.replicas = replicas;
   }
@@ -28,9 +31,9 @@ public final class MirroredShards {
     staging.keep(writes);
   }
 
-  /** Whether this node's disk alone gives the shard as of the last applied decision. */
+  /** Whether this node's disk alone gives the shard up to the last applied decision, with its past. */
   public boolean isSelfContained(int shard) {
-    return replicas.apply(shard) instanceof Replica replica && replica.isSelfContained();
+    return replicas.apply(shard) instanceof Replica replica && replica.isSelfContained() && history.isMended(shard);
   }
 
   /** Whether the replica is gone, or has given up writes that it was to apply. */

@@ -65,6 +65,9 @@ public final class ShardReader implements HistorySources {
 
     /** Whether a node of this site has nothing as late as what this one has applied. */
     boolean isLeftBehind(int node);
+
+    /** Whether another node of this site is silent, or has yet to get all of a shard itself. */
+    boolean mayLack(int node, int shard);
   }
 
   private final AgentContext context;
@@ -198,6 +201,11 @@ public final class ShardReader implements HistorySources {
       }
       nodes.addAll(0, holders(topology.mirrors(), shard, query));
       nodes.removeIf(mirror::isLeftBehind);
+      if (query instanceof PeerMessage.Past && shard != CommitLog.SHARD) {
+        // It may be waiting for this node, which would wait for its word that a baseline is gone.
+        MirrorSources site = mirror;
+        nodes.removeIf(node -> site.mayLack(node, shard));
+      }
     } else if (shard == CommitLog.SHARD && topology.hasMirrors() && isOfThisEra(query)) {
       // While a switch-over moves the votes, a commit's record may reach only the old site.
       nodes.addAll(holders(topology.mirrors(), shard, query));

@@ -48,7 +48,7 @@ class StoppedShardsTest {
                 0),
             new SpanImage(
                 2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of(), FileSet.Listing.NONE, 0));
-    var past = new ShardImage(0, 0, new long[0], List.of(), List.of());
+    var past = new ShardImage(0, 0, new long[0], List.of(), List.of(), false);
     HistoryStore files =
         new HistoryStore() {
           @Override
@@ -93,7 +93,7 @@ class StoppedShardsTest {
     var span =
         new SpanImage(
             1, 1, 0, 1, List.of(new Coverage(0, 50, 60)), List.of(copied), FileSet.Listing.NONE, 0);
-    var past = new ShardImage(0, 0, new long[] {1, 50}, List.of(), List.of());
+    var past = new ShardImage(0, 0, new long[] {1, 50}, List.of(), List.of(), false);
     StoredObjects store =
         new StoredObjects() {
           @Override

@@ -4,7 +4,6 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ClientOptions;
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
@@ -60,7 +59,6 @@ public final class TakeOverCommand extends Subcommand {
                 "Only nodes of the main site answer. Give the second site's addresses as --cluster.");
         case TakeOverPlan.AlreadyMain _ -> out().println("These nodes are the main site already.");
         case TakeOverPlan.Possible plan -> {
-          warnOfHistory(admin, run.addressesOf(plan.nodes()));
           carryOut(run, plan);
           cluster = connection.clientOptionsFor(run.addressesOf(plan.nodes()));
         }
@@ -68,25 +66,6 @@ public final class TakeOverCommand extends Subcommand {
     }
     report(cluster);
     return 0;
-  }
-
-  private void warnOfHistory(AdminClient admin, List<String> addresses) {
-    if (addresses.stream().anyMatch(address -> fetchesHistory(admin, address))) {
-      out()
-          .println(
-              "Warning: mirrors were still fetching history. Baselines that were named while they"
-                  + " were out of reach may be lost, and all history up to then, also the earlier."
-                  + " The objects are not affected.");
-    }
-  }
-
-  private static boolean fetchesHistory(AdminClient admin, String address) {
-    try {
-      return admin.status(address).gauges().stream()
-          .anyMatch(gauge -> gauge.name().equals("history_fetching") && gauge.value() > 0);
-    } catch (KeelsonException e) {
-      return false; // The take-over finds out for itself whether it can do without this node.
-    }
   }
 
   private void carryOut(TakeOverRun run, TakeOverPlan.Possible plan) {
@@ -113,7 +92,7 @@ public final class TakeOverCommand extends Subcommand {
                 : ", as of " + Instant.ofEpochMilli(held.datedMillis()));
     out()
         .printf(
-            "It has heard of %d later commits, whose values it lacks. They will be lost.%n",
+            "It has heard of %d later commits, which it has not fully copied. They will be lost.%n",
             plan.seenCommit() - held.commit());
     out()
         .printf(
