@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.view.Roots;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,13 @@ public final class ConflictException extends KeelsonException {
       Optional<Object> key,
       Optional<String> author) {
     super(
-        "%s was read at version %d, but %s has replaced it. %s"
+        "%s %s. %s"
             .formatted(
                 capitalized(subject(id, type, index, key)),
-                versionRead,
-                commit(currentVersion, author),
+                versionRead == EditRevision.LOST
+                    ? "was read at a version that a take-over or a restore has lost"
+                    : "was read at version %d, but %s has replaced it"
+                        .formatted(versionRead, commit(currentVersion, author)),
                 advice));
     this.id = id;
     this.versionRead = versionRead;

@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.editing.log.EditRevision;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -50,11 +51,13 @@ public interface EditingSession extends AutoCloseable {
    * @param type its stored type, such as {@code Pipe}, {@code Index<String>} or {@code Roots}. It
    *     is empty for plain bytes, and if it can no longer be told.
    * @param versionRead the version that the edit read or, for a plain put or a deletion, the one
-   *     that the session showed. For an entry, the commit at which that was so.
+   *     that the session showed. For an entry, the commit at which that was so. It is negative if
+   *     the edit is from before a take-over, a restore or an import.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
-   *     empty if the call's timeout passed before it was found.
+   *     empty if the call's timeout passed before it was found, or if nobody changed the object and a
+   *     take-over or a restore lost the version that was read.
    * @param index the table and its index, if the entry is in one and that can still be told
    */
   record Clash(
@@ -140,6 +143,9 @@ public interface EditingSession extends AutoCloseable {
       } else if (type.equals(UNVERIFIED)) {
         return "\"%s\" is from before a restore, an import or a change of ids. Check that it is still wanted, look up its objects again, and check any ids that it stored in plain bytes"
             .formatted(edit.label());
+      } else if (versionRead == EditRevision.LOST) {
+        return "\"%s\" rests on a change to %s that a take-over or a restore has lost"
+            .formatted(edit.label(), ConflictException.subject(id, type, index, key()));
       }
       return "\"%s\" rests on %s, which %s has changed"
           .formatted(

@@ -754,9 +754,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It names the author of the version that the database has, as any clash does",
-      withExceptions = AssertionError.class)
   void aClashOverALostValueBlamesNoSurvivingCommit() {
     addSecondSite();
     Path file = folder.resolve("session");
@@ -778,10 +775,14 @@ class SecondSiteTest {
         ann.call(
             db -> {
               try (EditingSession session = db.edit(file)) {
+                assertThatExceptionOfType(ConflictException.class)
+                    .isThrownBy(session::save)
+                    .withMessageContaining("a take-over or a restore has lost");
                 return session.clashes();
               }
             });
     assertThat(clashes.getFirst().author()).isEmpty();
+    assertThat(clashes.getFirst().toString()).endsWith("a take-over or a restore has lost");
   }
 
   @Test

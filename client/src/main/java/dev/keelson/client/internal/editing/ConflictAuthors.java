@@ -10,6 +10,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.format.Membership;
@@ -90,7 +91,7 @@ public final class ConflictAuthors implements AutoCloseable {
 
   /** The conflict of an ordinary transaction, with its type, its author, its table and its key. */
   public static ConflictException name(History history, ConflictException conflict) {
-    if (conflict.author().isPresent() || conflict.currentVersion() <= 0) {
+    if (conflict.author().isPresent() || conflict.currentVersion() <= 0 || conflict.versionRead() == EditRevision.LOST) {
       return conflict;
     }
     try (ConflictAuthors finder = new ConflictAuthors(history)) {
@@ -120,7 +121,7 @@ public final class ConflictAuthors implements AutoCloseable {
       author = authorOf(commit);
     } else {
       type = types.get(clash.id()) instanceof String known ? known : typeAround(clash.id(), commit);
-      author = authorOf(commit);
+      author = clash.versionRead() == EditRevision.LOST ? Optional.empty() : authorOf(commit);
     }
     return new Clash(
         clash.edit(),

@@ -21,6 +21,9 @@ public final class EditRevision {
   /** As the version of a read, it makes the read clash whatever the object's version is. */
   static final long STALE = -1;
 
+  /** The same, for a read of a commit that a take-over or a restore has lost. */
+  public static final long LOST = -2;
+
   record Read(long version, long digest) {
     boolean isOfSameValueAs(Read other) {
       return (digest == Evidences.UNKNOWN || other.digest == Evidences.UNKNOWN)

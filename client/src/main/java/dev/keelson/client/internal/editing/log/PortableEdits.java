@@ -143,7 +143,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
 
   private static Read exported(
       Read read, byte @Nullable [] value, Renumbering trial, UnaryOperator<byte[]> canonical) {
-    if (read.version() == STALE) {
+    if (read.version() <= STALE) {
       return new Read(STALE, Evidences.UNKNOWN);
     } else if (value == null) {
       return new Read(STALE, read.digest());

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing.log;
 
+import static dev.keelson.client.internal.editing.log.EditRevision.LOST;
 import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
 import dev.keelson.client.View;
@@ -47,12 +48,19 @@ public final class Rebase {
 
   /** The read of an object that should have a value with this digest. */
   static Read read(View present, long id, long digest) {
+    return read(present, id, digest, 0);
+  }
+
+  /** If the object has only an older version than the one that was read, that one is lost. */
+  private static Read read(View present, long id, long digest, long versionRead) {
     BaseView view = (BaseView) present; // It may be a bucket of roots, which is no object.
     long outer = view.viewLock.acquire();
     try {
       view.locate(id, BaseView.Need.VALUE);
       boolean isSame = digest == Evidences.digest(view.at.exists() ? view.at.copyOfValue() : null);
-      return new Read(isSame ? view.at.number() : STALE, digest);
+      long version = view.at.number();
+      boolean isLost = versionRead == LOST || (version > 0 && version < versionRead);
+      return new Read(isSame ? version : isLost ? LOST : STALE, digest);
     } finally {
       view.viewLock.holder = outer;
     }
@@ -84,7 +92,7 @@ public final class Rebase {
   }
 
   private static void compareReads(EditRevision edit, View present) {
-    edit.reads.replaceAll((id, read) -> read(present, id, digestOf(edit, id, read)));
+    edit.reads.replaceAll((id, read) -> read(present, id, digestOf(edit, id, read), read.version()));
     for (long sum : List.copyOf(edit.sumsRead.keySet())) {
       if (edit.reads.get(sum) instanceof Read read
           && read.digest() != Evidences.UNKNOWN
@@ -100,7 +108,7 @@ public final class Rebase {
         (id, written) ->
             new Written(
                 written.write(),
-                edit.reads.get(id) instanceof Read read ? read.version() : STALE,
+                edit.reads.get(id) instanceof Read read ? Math.max(read.version(), STALE) : STALE,
                 written.madeFrom() == RecordedEdit.REPLACED
                     ? RecordedEdit.REPLACED
                     : RecordedEdit.NO_BASE));
@@ -112,7 +120,7 @@ public final class Rebase {
       return read.digest();
     } else if (read.version() == 0) {
       return Evidences.digest(null);
-    } else if (read.version() != STALE
+    } else if (read.version() > STALE
         && edit.bases.get(id) instanceof Write base
         && edit.writes.get(id) instanceof Written written
         && read.version() >= written.replaced()) {
