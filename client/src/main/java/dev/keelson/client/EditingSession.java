@@ -56,8 +56,8 @@ public interface EditingSession extends AutoCloseable {
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
    * @param author who made that commit. It is empty if the history no longer has it. It is also
-   *     empty if the call's timeout passed before it was found, or if nobody changed the object and a
-   *     take-over or a restore lost the version that was read.
+   *     empty if the call's timeout passed before it was found, or if nobody changed the object and
+   *     a take-over or a restore lost the version that was read.
    * @param index the table and its index, if the entry is in one and that can still be told
    */
   record Clash(

@@ -93,9 +93,7 @@ public sealed interface TakeOverPlan {
     long end = candidate.held().index();
     // A node has gone further if it copies after an outage, or was cut off from its site.
     List<MirrorState> within = site.stream().filter(one -> one.appliedIndex() <= end).toList();
-    return within.size() < site.size()
-        ? ofPart(within, site)
-        : ready(site, candidate, site);
+    return within.size() < site.size() ? ofPart(within, site) : ready(site, candidate, site);
   }
 
   /** Those that are left out may know best what will be lost. */
@@ -104,7 +102,8 @@ public sealed interface TakeOverPlan {
     return plan instanceof Ready ready ? ready(ready.nodes, ready.candidate, site) : plan;
   }
 
-  private static Ready ready(List<MirrorState> nodes, MirrorState candidate, List<MirrorState> all) {
+  private static Ready ready(
+      List<MirrorState> nodes, MirrorState candidate, List<MirrorState> all) {
     return new Ready(
         nodes,
         candidate,

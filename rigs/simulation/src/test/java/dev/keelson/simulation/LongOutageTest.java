@@ -5,6 +5,10 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Baseline;
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Reply;
@@ -14,27 +18,23 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import dev.keelson.simulation.world.Wreck;
-import dev.keelson.client.Baseline;
-import dev.keelson.client.Commit;
-import dev.keelson.client.Database;
-import dev.keelson.client.Snapshot;
-import dev.keelson.simulation.world.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -348,11 +348,17 @@ class LongOutageTest {
         .isEqualTo(LongStream.rangeClosed(1, last).boxed().toList());
     baselines.forEach(
         (name, commit) ->
-            assertThat(reader.<Optional<Long>>call(db -> db.history().baseline(name).map(Baseline::commit)))
+            assertThat(
+                    reader.<Optional<Long>>call(
+                        db -> db.history().baseline(name).map(Baseline::commit)))
                 .isEqualTo(Optional.of(commit).filter(_ -> commit <= last)));
-    LongStream.concat(LongStream.of(created, (created + last) / 2, last), baselines.values().stream().mapToLong(Long::longValue))
+    LongStream.concat(
+            LongStream.of(created, (created + last) / 2, last),
+            baselines.values().stream().mapToLong(Long::longValue))
         .filter(commit -> commit <= last)
-        .forEach(commit -> assertThat(reader.<Long>call(db -> sumAt(db, commit))).isEqualTo(commit - created));
+        .forEach(
+            commit ->
+                assertThat(reader.<Long>call(db -> sumAt(db, commit))).isEqualTo(commit - created));
   }
 
   /** Each commit has added one. */

@@ -13,13 +13,14 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a site able to take over while it copies what it has missed. A node that takes a snapshot
- * of the log has no whole shard until it has copied the objects and then their history. So a <em>first group</em> with one mirror of
- * each shard goes ahead, while the others keep the last cut, and those then copy from it.
+ * of the log has no whole shard until it has copied the objects and then their history. So a
+ * <em>first group</em> with one mirror of each shard goes ahead, while the others keep the last
+ * cut, and those then copy from it.
  *
  * <p>The group is one zone, or one node that has none. One that has not ended an earlier copy is
- * preferred, since another may be all that the site has. If no such group leaves most of the site and
- * most mirrors of each shard behind, all nodes copy at once. A node that has no room to copy keeps
- * what it has until the site can do without it.
+ * preferred, since another may be all that the site has. If no such group leaves most of the site
+ * and most mirrors of each shard behind, all nodes copy at once. A node that has no room to copy
+ * keeps what it has until the site can do without it.
  */
 final class CopyOrder {
   private final int self;

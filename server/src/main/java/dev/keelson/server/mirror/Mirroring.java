@@ -62,7 +62,10 @@ public final class Mirroring {
     takeOver = new TakeOverSteps(parts, this::held);
     CopyOrder order = new CopyOrder(context.node(), site);
     raft.takeSnapshotsIf(
-        index -> mirror == null || order.mayJumpTo(index, feed.ledger().topology().mirrors(), context.host().diskIsFull()));
+        index ->
+            mirror == null
+                || order.mayJumpTo(
+                    index, feed.ledger().topology().mirrors(), context.host().diskIsFull()));
     followRole();
   }
 

@@ -31,9 +31,13 @@ public final class MirroredShards {
     staging.keep(writes);
   }
 
-  /** Whether this node's disk alone gives the shard up to the last applied decision, with its past. */
+  /**
+   * Whether this node's disk alone gives the shard up to the last applied decision, with its past.
+   */
   public boolean isSelfContained(int shard) {
-    return replicas.apply(shard) instanceof Replica replica && replica.isSelfContained() && history.isMended(shard);
+    return replicas.apply(shard) instanceof Replica replica
+        && replica.isSelfContained()
+        && history.isMended(shard);
   }
 
   /** Whether the replica is gone, or has given up writes that it was to apply. */

@@ -91,7 +91,9 @@ public final class ConflictAuthors implements AutoCloseable {
 
   /** The conflict of an ordinary transaction, with its type, its author, its table and its key. */
   public static ConflictException name(History history, ConflictException conflict) {
-    if (conflict.author().isPresent() || conflict.currentVersion() <= 0 || conflict.versionRead() == EditRevision.LOST) {
+    if (conflict.author().isPresent()
+        || conflict.currentVersion() <= 0
+        || conflict.versionRead() == EditRevision.LOST) {
       return conflict;
     }
     try (ConflictAuthors finder = new ConflictAuthors(history)) {

@@ -92,7 +92,8 @@ public final class Rebase {
   }
 
   private static void compareReads(EditRevision edit, View present) {
-    edit.reads.replaceAll((id, read) -> read(present, id, digestOf(edit, id, read), read.version()));
+    edit.reads.replaceAll(
+        (id, read) -> read(present, id, digestOf(edit, id, read), read.version()));
     for (long sum : List.copyOf(edit.sumsRead.keySet())) {
       if (edit.reads.get(sum) instanceof Read read
           && read.digest() != Evidences.UNKNOWN
