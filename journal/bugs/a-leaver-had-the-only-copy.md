@@ -23,7 +23,7 @@ The first diagnosis blamed the end of a move, and said that the holder refuses t
 | A: the floor waits for every sound replica. B: a replica that lacks a version holds the floor. C: one that the floor has passed makes a checkpoint. [The diff](a-leaver-had-the-only-copy.diff) | passes | passes | **loses** | A new field in a report, a longer ledger, more checkpoints |
 | The same without A, or without C | passes | passes | not run | |
 | The same without B | **loses** | passes | not run | |
-| An empty replica withholds nothing while it copies | by reasoning, passes | loses | passes | |
+| An empty replica withholds nothing while it copies. Not built, so by reasoning | passes | loses | passes | |
 | **Piece the stretch together by versions** | passes | passes | passes | None until every peer has said no |
 
 The rules on the floor tried to keep the holder from having to copy, and each left a case for the next rule. The first form of A also let a starved replica's backlog grow past its bound, which `ScenarioTest` caught.
