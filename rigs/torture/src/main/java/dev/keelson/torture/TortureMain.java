@@ -13,6 +13,8 @@ import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.HistoryFile;
 import dev.keelson.torture.lasting.Designers;
 import dev.keelson.torture.lasting.Shipyard;
+import dev.keelson.torture.mirror.LongOutageDrill;
+import dev.keelson.torture.mirror.MirrorCostCommand;
 import dev.keelson.torture.mirror.SecondSiteDrill;
 import dev.keelson.torture.restore.RestoreDrill;
 import dev.keelson.torture.workload.Fleet;
@@ -36,7 +38,12 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "keelson torture",
     description = "Run workstations against a local cluster under faults, and check what they saw.",
-    subcommands = {RecordCommand.class, CheckCommand.class, OverloadCommand.class},
+    subcommands = {
+      RecordCommand.class,
+      CheckCommand.class,
+      OverloadCommand.class,
+      MirrorCostCommand.class
+    },
     showDefaultValues = true,
     sortOptions = false)
 public final class TortureMain implements Callable<Integer> {
@@ -45,8 +52,10 @@ public final class TortureMain implements Callable<Integer> {
   /** The fault that follows the others, on a cluster of its own. */
   private static final String RESTORE = "restore";
 
-  /** So does this one. */
+  /** So do these. */
   private static final String SECOND_SITE = "second-site";
+
+  private static final String LONG_OUTAGE = "long-outage";
 
   @Option(
       names = "--faults",
@@ -101,7 +110,7 @@ public final class TortureMain implements Callable<Integer> {
     public Iterator<String> iterator() {
       return Stream.concat(
               Arrays.stream(FaultKind.values()).map(FaultKind::label),
-              Stream.of(RESTORE, SECOND_SITE))
+              Stream.of(RESTORE, SECOND_SITE, LONG_OUTAGE))
           .iterator();
     }
   }
@@ -140,6 +149,10 @@ public final class TortureMain implements Callable<Integer> {
       if (faults.contains(SECOND_SITE)) {
         Duration stretch = Duration.ofSeconds(Math.max(2, workload.seconds / 4));
         SecondSiteDrill.run(root.resolve(SECOND_SITE), workload.seed, stretch, output.log())
+            .forEach(violation -> history.add(new Event.Incident(violation)));
+      }
+      if (faults.contains(LONG_OUTAGE)) {
+        LongOutageDrill.run(root.resolve(LONG_OUTAGE), workload.seed, output.log())
             .forEach(violation -> history.add(new Event.Incident(violation)));
       }
     }
@@ -200,10 +213,7 @@ public final class TortureMain implements Callable<Integer> {
         Arrays.stream(FaultKind.values())
             .filter(kind -> name.equals("all") || name.equals(kind.label()))
             .toList();
-    if (named.isEmpty()
-        && !name.equals("none")
-        && !name.equals(RESTORE)
-        && !name.equals(SECOND_SITE)) {
+    if (named.isEmpty() && !List.of("none", RESTORE, SECOND_SITE, LONG_OUTAGE).contains(name)) {
       throw new IllegalArgumentException(
           "There is no fault '"
               + name
