@@ -18,8 +18,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Two replicas staged a version, and one of them loses its disk. The other, the holder, crashes with
- * a checkpoint that is older than its peers'. The third replica is still asking for the version.
+ * Two replicas staged a version, and one of them loses its disk. The other, the holder, crashes
+ * with a checkpoint that is older than its peers'. The third replica is still asking for the
+ * version.
  */
 class VersionOnOneDiskTest {
   private static final int SEEDS = 5;

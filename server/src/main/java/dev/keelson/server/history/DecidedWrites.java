@@ -23,7 +23,8 @@ final class DecidedWrites {
   DecidedWrites(Feed feed, int shard, long least, long through) {
     Ledger.ShardNotes notes = feed.ledger().shard(shard);
     long kept = Math.min(through, notes.floor());
-    from = Math.max(least, kept <= notes.replayThrough() ? Math.min(kept, notes.replayAfter()) : kept);
+    from =
+        Math.max(least, kept <= notes.replayThrough() ? Math.min(kept, notes.replayAfter()) : kept);
     feed.replay(
         shard,
         from,

@@ -240,7 +240,11 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
             : setting.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
   }
 
-  private void onResult(PeerMessage.Query query, ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
+  private void onResult(
+      PeerMessage.Query query,
+      ReadResult result,
+      Consumer<ReadResult> onAnswer,
+      Runnable onTooOld) {
     if (result.status() == Status.OK) {
       wasOffered = true;
       progressMicros = context.now();

@@ -76,7 +76,8 @@ public final class HistoryUpkeep {
     merger = new FileMerger(context, history);
     scrubber = new HistoryScrubber(context, history);
     backfill =
-        new Backfill(new Fetch.Setting(context, feed, history, retention, this::pins, peers), applied);
+        new Backfill(
+            new Fetch.Setting(context, feed, history, retention, this::pins, peers), applied);
     reads = new HistoryReads(context, feed, history, served);
   }
 
