@@ -274,6 +274,7 @@ final class ChoiceOfGatewayTest {
 
   private void startReading(int nodes) {
     scene = new Scene(nodes, 1 << 12);
+    scene.cluster.makeThreadsAlike();
     scene.world.run(25 * SECONDS); // Nodes that have just started are not judged.
     users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> scene.connectAnywhere()).toList();
     long id = users.getFirst().create(1)[0];

@@ -49,11 +49,21 @@ public final class Cluster {
   private final List<Tap> taps = new ArrayList<>();
   private final Tap tap = new AllTaps();
   private int workstations;
+  private long longestThreadWaitMicros = Long.MAX_VALUE;
 
   public Cluster(World world, Conditions conditions, Tuning tuning) {
     this.world = world;
     this.network = new Network(world, conditions);
     this.tuning = tuning;
+  }
+
+  /** Some seeds give an agent a thread so slow that its node stands out. After this, none has. */
+  public void makeThreadsAlike() {
+    longestThreadWaitMicros = 80;
+  }
+
+  long longestThreadWaitMicros() {
+    return longestThreadWaitMicros;
   }
 
   /** Founds a database on new machines, and starts them. Its copies stay as they are asked for. */
