@@ -61,7 +61,7 @@ They are in folders by kind. Where one replaces an entry below, both say so.
 
 - [A baseline of lost history lingered](bugs/a-baseline-of-lost-history-lingered.md)
 - [A held `Ref` outlived its id](bugs/a-held-ref-outlived-its-id.md)
-- [A leaving replica had the only copy of a version](bugs/a-leaver-had-the-only-copy.md)
+- [A replica that had to copy could not give back the only copy of a version](bugs/a-leaver-had-the-only-copy.md)
 - [A mass deletion took later history with it](bugs/a-mass-deletion-took-later-history-with-it.md)
 - [An update's rerun fetched its objects one by one](bugs/a-rerun-fetched-its-objects-one-by-one.md)
 - [A reset during a dial muted a node, and other jobs could have died the same way](bugs/a-reset-during-a-dial-muted-a-node.md)
