@@ -234,6 +234,40 @@ class SecondSiteTest {
   }
 
   @Test
+  void mirrorsOfAMainSiteThatWasRolledBackSaySoAndCanTakeOver() {
+    addSecondSite();
+    List<Disk> old = yard.stream().map(node -> node.disk().afterPowerCut(world)).toList();
+    long confirmed = ann.increment(counter);
+    awaitSecondSite(ann, confirmed);
+    world.run(SECONDS);
+    close(ann);
+    yard.forEach(Machine::crash);
+    for (int i = 0; i < yard.size(); i++) {
+      yard.get(i).replaceDisk(old.get(i));
+    }
+    yard.forEach(Machine::start);
+    User bob = connect(options -> options);
+    bob.increment(counter);
+    bob.increment(counter);
+    world.run(30 * SECONDS);
+
+    assertThat(sites.second())
+        .allSatisfy(
+            mirror -> assertThat(mirror.status().waiting().getFirst()).contains("rolled back"));
+    assertThat(sites.measure("mirror_ready")).isZero();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+
+    yard.forEach(Machine::crash);
+
+    assertThat(sites.takeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Ready.class,
+            plan -> assertThat(plan.candidate().held().commit()).isEqualTo(confirmed));
+    assertThat(connect(options -> options).read(counter)).isOne();
+    assertThat(bob.read(counter)).isOne();
+  }
+
+  @Test
   void aTakeOverNeedsNoAbsentMirrorWhileTheOthersHaveKeptRunning() {
     addSecondSite();
     awaitSecondSite(ann, ann.increment(counter));

@@ -204,7 +204,7 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public void onMessage(int from, PeerMessage message) {
-    if (localAdmin.isRetired()) {
+    if (localAdmin.isRetired() || (raft.isAheadOfMainSite() && from != context.node())) {
       return;
     } else if (isRevoked(from)) {
       context.count(Counter.FOREIGN_MESSAGES);

@@ -141,7 +141,12 @@ public final class Mirroring {
 
   /** In words that follow the node's name. */
   public List<String> waiting() {
-    if (raft.defersSnapshot()) {
+    if (raft.isAheadOfMainSite()) {
+      return List.of(
+          "has commits that the main site has lost, so that site was rolled back and serves old"
+              + " data. Stop it, and run `keelson take-over`. To give those commits up instead,"
+              + " start this node with an empty data folder");
+    } else if (raft.defersSnapshot()) {
       return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
     } else if (raft.leader() != 0) {
       return List.of();

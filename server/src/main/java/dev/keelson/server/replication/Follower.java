@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A follower's state for one leader: takes its entries, and works out what to acknowledge. */
 final class Follower {
   static final String DIVERGED =
-      "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back, or a take-over went on without them. Keep a copy of its data folder, then empty the folder and start the node again.";
+      "This node has applied commits that the rest of the cluster has lost, so the voters' disks were rolled back, or a take-over went on without them. Keep a copy of its data folder, then empty the folder and start the node again. But if it is a mirror and the whole main site was rolled back, stop that site, start the mirrors as they are, and run `keelson take-over`.";
 
   private static final long IDLE_ACK_MICROS = RaftLimits.HEARTBEAT_MICROS / 2;
 
@@ -70,7 +70,7 @@ final class Follower {
   /** Takes the entries, unless the log does not reach or match where they start. */
   boolean accept(Append append, boolean relayed, long commitIndex, long boot, long now) {
     isRelayed = relayed;
-    checkSameHistory(append.previousIndex(), append.previousTerm(), commitIndex);
+    check(!contradicts(append, commitIndex), DIVERGED);
     if (append.admitBoot() == boot) {
       admitIndex = append.admitIndex();
     }
@@ -82,7 +82,6 @@ final class Follower {
     List<LogEntry> entries = append.entries();
     for (int i = 0; i < entries.size(); i++) {
       long index = append.previousIndex() + 1 + i;
-      checkSameHistory(index, entries.get(i).term(), commitIndex);
       if (index > commitIndex && !log.holds(index, entries.get(i).term())) {
         log.write(index, entries.subList(i, entries.size()));
         break;
@@ -90,6 +89,18 @@ final class Follower {
     }
     match(append.previousIndex() + entries.size(), now);
     return true;
+  }
+
+  /** Whether the leader's log has another entry in place of one that is committed here. */
+  boolean contradicts(Append append, long commitIndex) {
+    long previous = append.previousIndex();
+    for (int i = 0; i <= append.entries().size() && previous + i <= commitIndex; i++) {
+      long term = i == 0 ? append.previousTerm() : append.entries().get(i - 1).term();
+      if (hasOther(previous + i, term)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void match(long index, long now) {
@@ -125,11 +136,7 @@ final class Follower {
     return Math.min(matchedIndex, log.durableIndex());
   }
 
-  private void checkSameHistory(long index, long term, long commitIndex) {
-    if (index <= commitIndex) {
-      check(
-          index < log.baseIndex() ? term <= log.termAt(log.baseIndex()) : term == log.termAt(index),
-          DIVERGED);
-    }
+  private boolean hasOther(long index, long term) {
+    return index < log.baseIndex() ? term > log.termAt(log.baseIndex()) : term != log.termAt(index);
   }
 }

@@ -139,6 +139,9 @@ public final class Raft {
   /** Whether it is a mirror, whose commit index only {@link #commitThrough} raises. */
   private boolean isHeldBack;
 
+  /** See {@link #isAheadOfMainSite}. */
+  private long aheadInEra = -1;
+
   /** Says whether this node may follow a sender into a later era. */
   private IntPredicate joinsTakeOver = _ -> false;
 
@@ -367,6 +370,14 @@ public final class Raft {
   /** Only for a node whose whole log is committed. Its acknowledgements are held back too. */
   public void holdBack(boolean holds) {
     isHeldBack = holds;
+  }
+
+  /**
+   * Whether this mirror has applied entries that the main site has lost (I10). Any other node would
+   * halt. This one must hear no peer until a take-over, which can save those entries.
+   */
+  public boolean isAheadOfMainSite() {
+    return aheadInEra >= 0 && aheadInEra == era();
   }
 
   /** For a node that is held back. */
@@ -627,6 +638,10 @@ public final class Raft {
     Follower follower = follow(from, append.term());
     if (follower == null || follower.deferred != null) {
       return; // A refusal would only bring another snapshot.
+    } else if (isHeldBack && follower.contradicts(append, commitIndex)) {
+      aheadInEra = era();
+      dropRole();
+      return;
     }
     if (machine.identity() != 0
         && follower.accept(append, isRelayed, commitIndex, boot, context.now())) {
