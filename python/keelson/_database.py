@@ -65,6 +65,8 @@ class Database:
     def __init__(self, pipe: Pipe, cache_bytes: int | None = None) -> None:
         self._pipe = pipe
         self._copies = Copies(budget_beside(cache_bytes))
+        self._queried: set[object] = set()
+        """The indexes that this connection has searched."""
         self._threads_in_bodies: set[int] = set()
         atexit.register(self.close)
 
@@ -73,7 +75,7 @@ class Database:
 
         With `at`, the name of a baseline or the number of a commit, it reads that past state.
         """
-        view = partial(View, copies=self._copies, is_past=at is not None)
+        view = partial(View, copies=self._copies, queried=self._queried, is_past=at is not None)
         return self._transact("read", lambda run: body(view(run)), at=at)[0]
 
     def read_recent(self, body: Callable[[View], T], *, max_age: float) -> T:
@@ -83,16 +85,20 @@ class Database:
         cluster only at first, for objects that are not cached, and once it is too old.
         """
         millis = math.floor(min(max_age, _LONGEST_AGE_SECONDS) * 1000)
-        view = partial(View, copies=self._copies)
+        view = partial(View, copies=self._copies, queried=self._queried)
         return self._transact("read", lambda run: body(view(run)), maxAgeMillis=millis)[0]
 
     def update(self, body: Callable[[Transaction], T]) -> T:
         """Runs a transaction, again after each conflict, until it commits or the timeout passes."""
-        return self._transact("update", lambda run: body(Transaction(run, self._copies)))[0]
+        return self._transact(
+            "update", lambda run: body(Transaction(run, self._copies, self._queried))
+        )[0]
 
     def write(self, body: Callable[[Transaction], object]) -> int:
         """Like `update`, but returns the commit's number, or 0 if it wrote nothing."""
-        return self._transact("update", lambda run: body(Transaction(run, self._copies)))[1]
+        return self._transact(
+            "update", lambda run: body(Transaction(run, self._copies, self._queried))
+        )[1]
 
     def watch(self, refs: Iterable[Ref[T]]) -> Watch[T]:
         """Collects the changes to these objects after this call, also across reconnections."""
@@ -175,7 +181,7 @@ class Database:
 
         def read(body: Callable[[View], T]) -> T:
             exchange = Exchange(self._pipe, "read")  # The caller may be in a body.
-            return exchange.complete(lambda run: body(View(run, self._copies)))[0]
+            return exchange.complete(lambda run: body(View(run, self._copies, self._queried)))[0]
 
         def unindexed(view: View) -> list[int]:
             is_complete = view._call("tableHas", table=table.id, index=index)["has"]

@@ -128,45 +128,69 @@ class Query(Generic[T]):
 
     def _run(self, view: View) -> Iterator[Ref[T]]:
         view._check_queryable(self._arguments["table"], self._arguments.get("fields", []))
-        cursor = view._take_cursor()
-        first = view._call("tableQuery", cursor=cursor, limit=_FIRST_BATCH, **self._arguments)
-        return _Members(view, self._target, cursor, first["objects"])
+        return _Members(self._target, _Cursor(view, self._arguments))
+
+
+class _Cursor:
+    """A query's ids, which come in growing batches unless all of them are asked for."""
+
+    def __init__(self, view: View, arguments: dict[str, Any]) -> None:
+        self.wants_all = False
+        self._view = view
+        self._number = view._take_cursor()
+        self._has_told = False
+        # On an empty cache the first batch takes round trips that fetching all at once would save.
+        index = (arguments["table"], *arguments.get("fields", ()))
+        self._limit = _FIRST_BATCH if index in view._queried else 0
+        answer = view._call("tableQuery", cursor=self._number, limit=self._limit, **arguments)
+        self._ids: list[int] = answer["objects"]
+        if self._limit == 0:
+            view._queried.add(index)
+            view._before_commit.append(self._begin)
+
+    def refs(self, target: type[T]) -> Generator[Ref[T], None, None]:
+        try:
+            while True:
+                for id in self._ids:
+                    yield Ref(target, id)
+                if len(self._ids) < self._limit:
+                    return
+                self._read_on()
+        finally:
+            self._view._free_cursors.append(self._number)
+
+    def _begin(self) -> None:
+        """So the first query of an index has read as much as any other."""
+        if self._limit == 0:
+            self._read_on()
+
+    def _read_on(self) -> None:
+        tells, self._has_told = self.wants_all and not self._has_told, self.wants_all
+        grown = min(4 * self._limit or _FIRST_BATCH, _LARGEST_BATCH)
+        self._limit = _LARGEST_BATCH if self.wants_all else grown
+        answer = self._view._call(
+            "tableNext", cursor=self._number, limit=self._limit, toTheEnd=tells
+        )
+        self._ids = answer["objects"]
 
 
 class _Members(Iterator[Ref[T]]):
-    """A query's result, which comes in growing batches unless all of it is asked for."""
+    """A query's result."""
 
-    def __init__(self, view: View, target: type[T], cursor: int, first: list[int]) -> None:
-        self._wishes = {"toTheEnd": False}
-        self._refs = _read_on(view, target, cursor, first, self._wishes)
+    def __init__(self, target: type[T], cursor: _Cursor) -> None:
+        self._cursor = cursor
+        self._refs = cursor.refs(target)
 
     def __next__(self) -> Ref[T]:
         return next(self._refs)
 
     def __length_hint__(self) -> int:
         """`list`, `tuple` and `sorted` ask this, and then read to the end."""
-        self._wishes["toTheEnd"] = True
+        self._cursor.wants_all = True
         return 0
 
     def close(self) -> None:
         self._refs.close()
-
-
-def _read_on(
-    view: View, target: type[T], cursor: int, ids: list[int], wishes: dict[str, bool]
-) -> Generator[Ref[T], None, None]:
-    limit = _FIRST_BATCH
-    try:
-        while True:
-            for id in ids:
-                yield Ref(target, id)
-            if len(ids) < limit:
-                return
-            to_the_end, wishes["toTheEnd"] = wishes["toTheEnd"], False
-            limit = _LARGEST_BATCH if to_the_end else min(4 * limit, _LARGEST_BATCH)
-            ids = view._call("tableNext", cursor=cursor, limit=limit, toTheEnd=to_the_end)["objects"]
-    finally:
-        view._free_cursors.append(cursor)
 
 
 class Table(Handle, Generic[T]):

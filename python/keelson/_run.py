@@ -19,6 +19,7 @@ class Run:
     """One run of a body. Once it is over it sends nothing, so no call can reach the next run."""
 
     def __init__(self, exchange: "Exchange") -> None:
+        self.before_commit: list[Callable[[], None]] = []
         self._exchange = exchange
         self._turn = threading.Lock()
         self._ending: BaseException | None = None
@@ -90,6 +91,8 @@ class Exchange:
     def _run_once(self, run: Run, body: Callable[[Run], T]) -> tuple[T, int]:
         try:
             result = body(run)
+            for step in run.before_commit:
+                step()
         except Exception:
             if run.can_abort():
                 run.call("abort")  # If the error came of stale data, the body runs again.

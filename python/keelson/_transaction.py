@@ -31,12 +31,16 @@ _CHECKED_A_CALL = 32
 class View:
     """One consistent snapshot. It ends with its body. What it gave may be kept."""
 
-    def __init__(self, run: Run, copies: Copies, *, is_past: bool = False) -> None:
+    def __init__(
+        self, run: Run, copies: Copies, queried: set[object], *, is_past: bool = False
+    ) -> None:
         self._misleading: dict[int, set[str]] | None = {} if is_past else None
         """Nobody can mend a member of the past. It is given, and these fields are then refused."""
         self._copies = copies
         self._made: Held = {}
+        self._queried = queried
         self._call = run.call
+        self._before_commit = run.before_commit
         self._index_changes: Counter[int] = Counter()
         self._new_cursors = itertools.count()
         self._free_cursors: list[int] = []

@@ -10,7 +10,7 @@ from uuid import UUID
 import keelson
 from keelson import BoxIndex, Document, KeyIndex, LocalDateTime, Ref, Root, Table
 
-from .cluster import connection, java
+from .cluster import ADDRESSES, connection, java
 
 
 @dataclass(frozen=True)
@@ -228,6 +228,29 @@ class TableTest(unittest.TestCase):
         self.db.add_index(table, BY_SYSTEM)
         self.assertEqual(self.tags(table.where(BY_SYSTEM, ("FUEL", 1))), ["1"])
         self.assertEqual(self.tags(self.table.where(BY_SYSTEM, ("FUEL", 0))), ["1"])
+
+    def test_a_query_gives_the_same_however_it_is_consumed(self):
+        refs = self.store(*(Fitting(f"{n:04}") for n in range(5000)))
+
+        def partly_listed(found):
+            return [next(found) for _ in range(20)] + list(found)
+
+        for consume in list, partly_listed, lambda found: [ref for ref in found]:  # noqa: C416
+            with keelson.connect(", ".join(ADDRESSES)) as db:
+                for _ in "first", "later":
+                    self.assertEqual(
+                        db.read(lambda v, c=consume: c(v.query(self.table.range(BY_TAG)))), refs
+                    )
+
+    def test_the_first_query_of_an_index_ignores_later_writes_and_is_read_with_its_body(self):
+        refs = self.store(Fitting("a"))
+
+        def query_and_add(tx):
+            found = tx.query(self.table.range(BY_TAG))
+            self.table.create(tx, Fitting("b"))
+            return found
+
+        self.assertEqual(list(self.db.update(query_and_add)), refs)
 
     def test_a_refused_batch_commits_none_of_its_objects(self):
         def body(tx):

@@ -55,7 +55,7 @@ final class TableQueries {
 
   ObjectNode begin(ProgramCall call) {
     long cursor = call.number("cursor");
-    int limit = call.limit();
+    int limit = call.number("limit") == 0 ? 0 : call.limit();
     cursors.remove(cursor);
     if (cursors.size() >= MOST_CURSORS) {
       throw new LimitExceededException(

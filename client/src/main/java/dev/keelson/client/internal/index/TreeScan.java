@@ -15,6 +15,7 @@ public final class TreeScan implements Entries.Scan {
   private final Tree tree;
   private final KeyRange range;
   private final boolean ascending;
+  private final boolean skips;
 
   /** The part of the range that lies beyond the current leaf. */
   private KeyRange rest;
@@ -35,6 +36,7 @@ public final class TreeScan implements Entries.Scan {
     this.tree = tree;
     this.range = range;
     this.ascending = ascending;
+    skips = ascending && range.skips();
     rest = range;
   }
 
@@ -48,13 +50,24 @@ public final class TreeScan implements Entries.Scan {
     if (changesSeen > 0 && low < high) {
       tree.checkOpen(); // The leaf at hand may have entries that were never committed.
     }
-    while (low == high) {
+    for (skipInLeaf(); low == high; skipInLeaf()) {
       if (rest.isEmpty()) {
         return null;
       }
       nextLeaf();
     }
     return take();
+  }
+
+  /** Most of a search's skips land in the same leaf, and need no way down from the root. */
+  private void skipInLeaf() {
+    while (skips && low < high) {
+      Object wanted = range.nextWanted(leaf.key(low));
+      if (wanted.equals(leaf.key(low))) {
+        return;
+      }
+      low = Math.min(high, leaf.ceiling(wanted));
+    }
   }
 
   @Override
