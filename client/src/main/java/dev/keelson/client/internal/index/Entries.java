@@ -26,6 +26,12 @@ public interface Entries {
 
     /** Is told that all of its entries will be asked for, so that it may fetch them at once. */
     default void expectAll() {}
+
+    /**
+     * Lets a search leave out the entries at which its caller would only skip. An edit's scans do
+     * not, since what they record is stored, and compared by other releases.
+     */
+    default void leaveOutUnwanted() {}
   }
 
   /** The id under a key, or {@link Entry#NONE}. */

@@ -15,7 +15,6 @@ public final class TreeScan implements Entries.Scan {
   private final Tree tree;
   private final KeyRange range;
   private final boolean ascending;
-  private final boolean skips;
 
   /** The part of the range that lies beyond the current leaf. */
   private KeyRange rest;
@@ -30,13 +29,13 @@ public final class TreeScan implements Entries.Scan {
   private long changesSeen;
   private @Nullable Lookahead lookahead;
   private boolean readsToTheEnd;
+  private boolean skips;
   private LongConsumer nodeListener = id -> {};
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
     this.tree = tree;
     this.range = range;
     this.ascending = ascending;
-    skips = ascending && range.skips();
     rest = range;
   }
 
@@ -88,6 +87,11 @@ public final class TreeScan implements Entries.Scan {
   @Override
   public void expectAll() {
     readsToTheEnd = true;
+  }
+
+  @Override
+  public void leaveOutUnwanted() {
+    skips = ascending && range.skips();
   }
 
   private Node load(Lookahead ahead, long id) {

@@ -92,6 +92,7 @@ public record TableReader(
       return (stripes, candidates, range, ascending) -> {
         List<Entries.Scan> sources = new ArrayList<>();
         stripes.forEach(stripe -> sources.add(trees.apply(stripe).scan(range, ascending)));
+        sources.forEach(Entries.Scan::leaveOutUnwanted);
         sources.addAll(candidates);
         return sources.size() == 1 ? sources.getFirst() : new UnionScan(sources, ascending);
       };
