@@ -68,7 +68,7 @@ class LongOutageTest {
               case PeerMessage.ReadResult _ ->
                   to <= yard.size() || !isStarved.test(cluster.machine(to));
               case PeerMessage.Read read when read.query() instanceof PeerMessage.Past ->
-                  from <= yard.size() || !getsNoHistory.test(cluster.machine(from));
+                  !getsNoHistory.test(cluster.machine(from));
               default -> true;
             };
           }
@@ -145,7 +145,7 @@ class LongOutageTest {
   void aTakeOverBeforeTheHistoryHasComeKeepsThatFromBeforeTheOutage(
       String zones, boolean afterPowerCut) {
     sufferOutage(zones);
-    getsNoHistory = _ -> true;
+    getsNoHistory = this::isFar;
     sites.mendLink();
     world.run(60 * SECONDS);
     assertThat(sites.second().getFirst().measure("versions_copied")).isPositive();
@@ -169,7 +169,7 @@ class LongOutageTest {
   @ValueSource(booleans = {false, true})
   void aTakeOverHasTheOutageAndItsBaselinesOnceTheFirstMirrorHasTheHistory(boolean afterPowerCut) {
     sufferOutage("-,-,-");
-    getsNoHistory = mirror -> !mirror.equals(sites.second().getFirst());
+    getsNoHistory = node -> isFar(node) && !node.equals(sites.second().getFirst());
     sites.mendLink();
     scene.await("snapshots", () -> sites.second().stream().allMatch(this::hasJumped));
     yard.forEach(Machine::crash);
@@ -196,13 +196,13 @@ class LongOutageTest {
   @Test
   void theOnlyWholeMirrorDoesNotGoFirstAfterASecondOutage() {
     sufferOutage("-,-,-");
-    getsNoHistory = mirror -> !mirror.equals(sites.second().getFirst());
+    getsNoHistory = node -> isFar(node) && !node.equals(sites.second().getFirst());
     sites.mendLink();
     scene.await("snapshots", () -> sites.second().stream().allMatch(this::hasJumped));
     world.run(3 * SECONDS);
     sites.cutLink(Network.Cut.DROPS);
     LongStream.range(0, OUTAGE_COMMITS).forEach(_ -> ann.increment(parts[0]));
-    getsNoHistory = _ -> true;
+    getsNoHistory = this::isFar;
     sites.mendLink();
     world.run(10 * SECONDS);
 
@@ -215,7 +215,7 @@ class LongOutageTest {
   void aNewSiteIsNotReadyUntilItHasTheHistory() {
     changeParts("during");
     world.run(3 * SECONDS);
-    getsNoHistory = _ -> true;
+    getsNoHistory = this::isFar;
     Stream.of("", "", "").forEach(sites::addMirror);
     world.run(60 * SECONDS);
     assertThat(sites.second().getFirst().measure("versions_copied")).isPositive();
@@ -225,6 +225,36 @@ class LongOutageTest {
     scene.await("readiness", () -> sites.measure("mirror_ready") == 1);
 
     assertWholePast(takeOver().candidate().held().commit());
+  }
+
+  @Test
+  void aBaselineThatTheMainSiteHasLostHoldsUpNoMirror() {
+    changeParts("lost");
+    getsNoHistory = _ -> true;
+    for (Machine node : yard) {
+      world.run(5 * SECONDS);
+      node.replaceDisk(new Disk());
+      node.start();
+    }
+    world.run(5 * SECONDS);
+    getsNoHistory = _ -> false;
+    scene.await(
+        "loss",
+        () ->
+            yard.stream()
+                .flatMap(node -> node.status().waiting().stream())
+                .anyMatch(what -> what.startsWith("lacks the baseline")));
+    world.run(30 * SECONDS);
+
+    Stream.of("", "", "").forEach(sites::addMirror);
+    world.run(60 * SECONDS);
+
+    assertThat(sites.measure("mirror_ready")).isOne();
+    sites.cutLink(Network.Cut.DROPS);
+    changeParts("during");
+    sites.mendLink();
+    long commit = ann.increment(parts[0]);
+    scene.await("the cut", () -> sites.measure("mirrored_commit") >= commit);
   }
 
   @Test
@@ -387,6 +417,10 @@ class LongOutageTest {
     }
     mayLead[0] = true;
     return plan;
+  }
+
+  private boolean isFar(Machine node) {
+    return !yard.contains(node);
   }
 
   private boolean hasJumped(Machine mirror) {
