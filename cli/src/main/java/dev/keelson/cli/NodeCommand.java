@@ -6,8 +6,8 @@ import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.deploy.SiteConfig;
 import dev.keelson.client.ClientOptions;
-import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.RepairingNode;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.site.host.SiteServer;
 import java.io.IOException;
@@ -29,9 +29,9 @@ import picocli.CommandLine.Option;
 
         On SIGTERM the node first hands over its work, which takes up to 4 seconds.
 
-        It exits with 78 if its data folder is damaged, retired, too new or not its own, if it
-        is a copy of a running node, or if it disagrees with the other nodes. Never restart it
-        automatically then.
+        It exits with 78 if its data folder is retired, too new or not its own, if it has
+        damage that it cannot repair from the other nodes, if it is a copy of a running node,
+        or if it disagrees with the other nodes. Never restart it automatically then.
 
         It logs to standard error. While nobody reads that, it keeps 4,096 messages and drops
         the rest, and writes why it halted to halt_pidN.log beside its settings. The JVM
@@ -64,20 +64,20 @@ final class NodeCommand extends Subcommand {
     NodeConfig config = NodeConfig.read(file);
     FoundingTicket.redeem(file, config, Instant.now());
     Runnable endLog = Main.ownsProcess() ? Logging.queue() : () -> {};
-    Node node;
-    try {
-      node = Node.start(config, file, halt::onFailure);
-    } catch (RuntimeException | Error e) {
-      prepareToFail(e, endLog);
-      throw e;
-    }
+    RepairingNode node = new RepairingNode(config, file, halt::onFailure);
     Runnable stop =
         () -> {
           node.stopInOrder();
           endLog.run();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
-    Optional<Throwable> failure = node.awaitStop();
+    Optional<Throwable> failure;
+    try {
+      failure = node.run();
+    } catch (RuntimeException | Error e) {
+      prepareToFail(e, endLog);
+      throw e;
+    }
     if (failure.isPresent()) {
       prepareToFail(failure.get(), endLog);
       throw new CommandException("The node stopped itself: " + failure.get());

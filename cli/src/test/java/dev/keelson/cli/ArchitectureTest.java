@@ -133,7 +133,7 @@ class ArchitectureTest {
   @Test
   void otherModulesUseOnlyTheNodesEntryPoints() {
     String entryPoints =
-        "node.(Node|NodeConfig|SettingsFile|StartupException)"
+        "node.(Node|RepairingNode|NodeConfig|SettingsFile|StartupException)"
             + "|node.(health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
             + "|core.(Genesis|Salvage|LaterCommits)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";

@@ -28,11 +28,16 @@ import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +60,8 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Optional<Throwable>> stopping = new CompletableFuture<>();
 
   private final CompletableFuture<Optional<Throwable>> stopped = new CompletableFuture<>();
+
+  private volatile Supplier<@Nullable UnusableFolderException> damagedIndex = () -> null;
 
   /** When the time for an orderly stop is up, once one has been asked for. */
   private volatile @Nullable Long handoverEndNanos;
@@ -158,6 +165,20 @@ public final class Node implements AutoCloseable {
     return stopped.join();
   }
 
+  boolean stopsWithin(Duration time) throws InterruptedException {
+    try {
+      stopped.get(time.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException stillRunning) {
+      return false;
+    }
+    return true;
+  }
+
+  /** See {@link Disk#damagedIndex}. */
+  @Nullable UnusableFolderException damagedIndex() {
+    return damagedIndex.get();
+  }
+
   /**
    * Whether a node that halted or did not start for this reason must wait for an operator. Starting
    * it again would be refused, let a copy serve, or drop commits that only this node has.
@@ -198,6 +219,7 @@ public final class Node implements AutoCloseable {
   private void serve(RealHost host, BiFunction<Host, Recovered, NodeLogic> logic) {
     try {
       host.start(logic);
+      damagedIndex = host::damagedIndex;
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
       scheduler.run(
@@ -243,12 +265,12 @@ public final class Node implements AutoCloseable {
     return (host, disk) -> new NodeCore(config.node(), tuning, host, disk);
   }
 
-  private static Disk.Settings folderOf(NodeConfig config) {
+  static Disk.Settings folderOf(NodeConfig config) {
     return new Disk.Settings(
         config.data(), config.node(), config.database(), config.diskLimitBytes(), config.history());
   }
 
-  private static Network.Settings portOf(NodeConfig config) {
+  static Network.Settings portOf(NodeConfig config) {
     try {
       InetSocketAddress listen = Addresses.resolve(config.listen());
       if (listen.isUnresolved()) {

@@ -36,7 +36,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -77,6 +79,7 @@ final class RealHost implements Host, Closeable {
   private final PeerSender sender;
   private final ExecutorService readers;
   private final ExecutorService historyReaders;
+  private final Map<Integer, String> addresses = new HashMap<>();
   private @Nullable NodeLogic logic;
   private boolean hasUnsubmitted;
   private boolean joined;
@@ -258,6 +261,7 @@ final class RealHost implements Host, Closeable {
   @Override
   public void locate(int node, String address) {
     network.locate(node, address);
+    addresses.put(node, address);
   }
 
   @Override
@@ -438,6 +442,11 @@ final class RealHost implements Host, Closeable {
         health);
   }
 
+  /** See {@link Disk#damagedIndex}. For any thread. */
+  @Nullable UnusableFolderException damagedIndex() {
+    return disk.damagedIndex();
+  }
+
   private NodeLogic logic() {
     return Objects.requireNonNull(logic);
   }
@@ -450,7 +459,14 @@ final class RealHost implements Host, Closeable {
       }
       disk.setOnlyCopy(logic().lacksRedundancy());
       predecessors.update(logic().predecessors());
-      network.watch(logic().members());
+      List<Integer> members = logic().members();
+      network.watch(members);
+      disk.setPeers(
+          members.stream()
+              .filter(member -> member != port.node())
+              .map(addresses::get)
+              .filter(Objects::nonNull)
+              .toList());
     }
   }
 

@@ -19,11 +19,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,7 @@ final class DataFolder implements Closeable {
     void furnish(DataFolder folder) throws IOException;
   }
 
+  private static final String DAMAGED = "damaged";
   private static final int NEWEST_FORMAT = FormatVersion.NEWEST.folderFormat();
 
   /** The first release's format. Files of this and every later one are read as they are. */
@@ -108,6 +113,38 @@ final class DataFolder implements Closeable {
       folder.close();
       throw e;
     }
+  }
+
+  /**
+   * Moves a stopped node's files into {@link #damagedIn}, and so leaves its folder unused. The store
+   * goes first and the marker last, so no node starts on what a crash leaves, and this can go on.
+   */
+  static void setAside(Path path) throws IOException {
+    DataFolder folder = new DataFolder(DiskReads.ofStoppedNode(), path.toRealPath(), 0, 0);
+    if (!OPEN_HERE.add(folder.path)) {
+      throw folder.inUse();
+    }
+    try (folder) {
+      folder.takeLock();
+      if (Files.exists(folder.retiredNote()) || Files.exists(folder.quarantineNote())) {
+        throw new UnusableFolderException(path + " must not be used again");
+      }
+      Path aside = Files.createDirectories(damagedIn(folder.path));
+      List<Path> inOrder = new ArrayList<>(DurableFiles.list(folder.path));
+      inOrder.removeIf(DataFolder::mayBeInUnused);
+      inOrder.sort(
+          Comparator.comparing((Path entry) -> !entry.equals(folder.store()))
+              .thenComparing(markerIn(folder.path)::equals));
+      for (Path entry : inOrder) {
+        Files.move(entry, aside.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(aside);
+        DurableFiles.sync(folder.path);
+      }
+    }
+  }
+
+  static Path damagedIn(Path path) {
+    return path.resolve(DAMAGED);
   }
 
   Path path() {
@@ -261,12 +298,16 @@ final class DataFolder implements Closeable {
 
   private void checkEmpty() throws IOException {
     for (Path entry : DurableFiles.list(path)) {
-      if (!entry.endsWith("lock") && !entry.endsWith("lost+found")) {
+      if (!mayBeInUnused(entry)) {
         throw new UnusableFolderException(
             "%s is not a Keelson data folder, and holds %s. Set `data` to an empty folder"
                 .formatted(path, entry.getFileName()));
       }
     }
+  }
+
+  private static boolean mayBeInUnused(Path entry) {
+    return Stream.of("lock", "lost+found", DAMAGED, PeersFile.NAME).anyMatch(entry::endsWith);
   }
 
   /** The format that a marker names, which must be one that this version reads. */
@@ -325,7 +366,7 @@ final class DataFolder implements Closeable {
     return new UnusableFolderException(path + " is in use by a running node");
   }
 
-  private static Path markerIn(Path path) {
+  static Path markerIn(Path path) {
     return path.resolve("keelson-node");
   }
 

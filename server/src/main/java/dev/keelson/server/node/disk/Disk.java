@@ -92,11 +92,13 @@ public final class Disk implements Closeable {
   private final AtomicLong checkpointNanos = new AtomicLong();
   private final CapacityFile capacityFile;
   private final LostCapacity lostCapacity;
+  private final PeersFile peersFile;
   private @Nullable Job unsubmitted;
   private volatile Space space;
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
   private volatile List<Measure> storeGauges = List.of();
   private volatile long joinedDatabase;
+  private volatile List<String> peers = List.of();
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
   /** How much had been logged when the last stored checkpoint began. */
@@ -125,6 +127,7 @@ public final class Disk implements Closeable {
     useVersion(folder.version());
     capacityFile = new CapacityFile(store.reads(), folder.path(), totalBytes());
     lostCapacity = new LostCapacity(capacityFile.saved());
+    peersFile = new PeersFile(folder.path(), settings.node());
     space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
@@ -252,6 +255,16 @@ public final class Disk implements Closeable {
   /** Ties the folder to the database that the node has joined, or halts if it has another. */
   public void joined(long database) {
     joinedDatabase = database;
+  }
+
+  /** Has the other nodes' addresses kept, for {@link DamagedFiles#peers}. */
+  public void setPeers(List<String> addresses) {
+    peers = addresses;
+  }
+
+  /** Damage that a scrub has found in an index, and that would halt the node at a read. */
+  public @Nullable UnusableFolderException damagedIndex() {
+    return store.damagedIndex();
   }
 
   /** Writes the note that {@link #retire} puts in force. It waits. */
@@ -475,6 +488,9 @@ public final class Disk implements Closeable {
       storeGauges = store.gauges();
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
+        if (!peers.isEmpty()) {
+          peersFile.save(new PeersFile.Peers(joinedDatabase, peers));
+        }
       }
       FullDisk.outlast("the folder's marker", () -> folder.raiseTo(clusterVersion));
     }

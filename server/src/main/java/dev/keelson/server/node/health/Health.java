@@ -399,8 +399,9 @@ public record Health(
       if (hasDamagedIndex(measures)) {
         problems.add(
             who
-                + " has a damaged index, and may halt at any time. Stop it, move its data folder"
-                + " away and start it again.");
+                + " has a damaged index, and may halt at any time. It repairs itself once the other"
+                + " nodes are healthy, if its disk has room for its data twice. Otherwise stop it,"
+                + " move its data folder away and start it again.");
       }
     }
     long maintenanceMinutes = Math.ceilDiv(member.maintenanceMillis(), 60_000);

@@ -42,10 +42,15 @@ public final class ClusterHealth {
     }
     if (latest == null || latest.isDone()) {
       List<String> members = own.members().stream().map(NodeStatus.Member::address).toList();
-      StatusPoll poll = new StatusPoll(members.isEmpty() ? List.of(node.advertise()) : members);
-      latest = Background.supply(() -> Health.of(poll.take(this::ask)));
+      latest =
+          Background.supply(() -> pollFrom(members.isEmpty() ? List.of(node.advertise()) : members));
     }
     return latest;
+  }
+
+  /** Asks these nodes, and the others that they name. It waits. */
+  public Health pollFrom(List<String> addresses) {
+    return Health.of(new StatusPoll(addresses).take(this::ask));
   }
 
   private PollAnswer ask(String address) {

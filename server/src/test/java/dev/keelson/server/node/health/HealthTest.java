@@ -106,6 +106,19 @@ class HealthTest {
   }
 
   @Test
+  void aNodesFilesAreNeededWhileAnotherReplicaLacksAnything() {
+    assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), up(3), down(4))), 4)).isEmpty();
+    for (String lack : List.of("history_fetching", "damaged_pages", "store_damaged_indexes")) {
+      var measure = List.of(new NodeStatus.Measure(lack, 1));
+      PollAnswer lacking = given(3, DATABASE, measure, List.of(), List.of());
+      assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), lacking, down(4))), 4))
+          .hasValueSatisfying(why -> assertThat(why).contains("node 3"));
+    }
+    Health twoCopies = whole(List.of("", "", ""), List.of(1, 2, 3), List.of(1, 2), 2);
+    assertThat(Dispensable.objection(twoCopies, 1)).isPresent();
+  }
+
+  @Test
   void aNodeThatSlowsWritersDownSaysWhy() {
     var throttled = new NodeStatus.Measure("writes_throttled_percent", 60);
     var lag = new NodeStatus.Measure("store_merge_lag", 21);

@@ -75,6 +75,7 @@ public final class ObjectStore implements Closeable {
   private final AtomicLong lastDamagedPage = new AtomicLong(-1);
   private final AtomicLong damagedBlocks = new AtomicLong();
   private final AtomicLong damagedIndexes = new AtomicLong();
+  private volatile @Nullable UnusableFolderException damagedIndex;
 
   /** Whether writers wait, or soon will, for the checkpoint under way. */
   private volatile boolean isHurried;
@@ -282,8 +283,14 @@ public final class ObjectStore implements Closeable {
     }
   }
 
-  void onDamagedIndex() {
+  void onDamagedIndex(UnusableFolderException damage) {
+    damagedIndex = damage;
     damagedIndexes.incrementAndGet();
+  }
+
+  /** The last that a scrub has found. */
+  public @Nullable UnusableFolderException damagedIndex() {
+    return damagedIndex;
   }
 
   List<Long> takeDamagedPages() {

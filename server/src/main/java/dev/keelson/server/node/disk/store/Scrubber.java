@@ -116,7 +116,7 @@ public final class Scrubber {
         store.onDamaged(e);
       } catch (UnusableFolderException e) {
         LOG.error("An index of the store cannot be read: {}", e.getMessage());
-        store.onDamagedIndex();
+        store.onDamagedIndex(e);
       } catch (IOException | ReadFailedException e) {
         boolean isMergedAway = e.getCause() instanceof ClosedChannelException;
         if (Thread.interrupted()) {
