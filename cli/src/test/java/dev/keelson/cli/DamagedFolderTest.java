@@ -42,7 +42,8 @@ class DamagedFolderTest {
     data = cluster.dataFolder(1).toRealPath();
     SplittableRandom random = new SplittableRandom(5);
     try (Database db = Database.connect(cluster.clientOptions())) {
-      while (tables().isEmpty()) {
+      while (!hasCheckpoint()) {
+        assertThat(objects).hasSizeLessThan(1000);
         byte[] value = new byte[300_000];
         random.nextBytes(value);
         objects.put(db.update(tx -> tx.create(value)), value);
@@ -50,7 +51,6 @@ class DamagedFolderTest {
       db.history().keep("approved");
       db.write(tx -> objects.keySet().forEach(id -> tx.overwrite(id, new byte[1])));
     }
-    assertThat(Waiting.until(Clusters.PATIENCE, () -> hasCheckpoint())).isTrue();
     cluster.stop(1);
   }
 
@@ -83,7 +83,7 @@ class DamagedFolderTest {
 
     cluster.start(1);
 
-    awaitLogged(".table is damaged");
+    awaitLogged("is damaged: the checksum is wrong");
     assertRepaired();
   }
 
@@ -126,7 +126,7 @@ class DamagedFolderTest {
 
   private List<Path> tables() throws IOException {
     return DurableFiles.list(data.resolve("store")).stream()
-        .filter(file -> file.toString().endsWith(".table"))
+        .filter(file -> file.getFileName().toString().startsWith("table-"))
         .toList();
   }
 }

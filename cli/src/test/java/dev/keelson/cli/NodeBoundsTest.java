@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that are each within their own limits, and together want more than a node has. */
 @Timeout(120)
@@ -195,9 +194,6 @@ class NodeBoundsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An import connects as a workstation",
-      withExceptions = AssertionError.class)
   void anAdminsImportGetsIntoANodeThatIsFullOfWorkstations() throws Exception {
     startFull(true);
     Path file = scratch.resolve("export.jsonl");

@@ -93,7 +93,23 @@ class RenewalTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRunningClusterTellsOfANodeThatARenewalWouldCutOff() throws IOException {
+    ClusterFolder cluster = earlierReleasesFolder();
+    Path away = Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));
+    FoundingTicket.redeem(cluster.configFile(1), cluster.config(1), Instant.now());
+
+    try (Node _ = Node.start(cluster.config(1))) {
+      assertThat(renew(cluster, 1, 2).succeeds()).contains("the folder of node 3");
+      assertThat(refusesOldPeers(cluster, 1)).isFalse();
+
+      Files.move(away, cluster.nodeFolder(3));
+      renew(cluster, 1, 2, 3).succeeds();
+    }
+    assertThat(refusesOldPeers(cluster, 1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "No node answers to say that it exists", withExceptions = AssertionError.class)
   void aNodeWhoseFolderHasMovedAwayIsNotCutOffByTheOthersRenewal() throws IOException {
     ClusterFolder cluster = earlierReleasesFolder();
     Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes learn of the revocations in another database, and what their asking costs. */
 @Timeout(180)
@@ -253,9 +252,6 @@ class RevocationWatchTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "What a node withholds is taken for a fault",
-      withExceptions = AssertionError.class)
   void aHealthyRehearsalInDoubtIsNotCalledDegradedOrUnavailable() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
@@ -269,9 +265,6 @@ class RevocationWatchTest extends RestoreFixture {
 
   /** Nodes that have no leader refuse another machine in the same way. */
   @Test
-  @ExpectedToFail(
-      value = "Only the last address's answer is kept",
-      withExceptions = AssertionError.class)
   void sessionsSaysWhyANodeRefusedThoughAnotherIsDown() throws IOException {
     Cluster old = cluster(1);
     List<String> upAndDown =

@@ -3,6 +3,7 @@ package dev.keelson.cli.transfer;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
@@ -210,7 +211,7 @@ public final class Importer {
     List<Database> connections = new ArrayList<>(List.of(database));
     try {
       while (cluster != null && connections.size() < wanted) {
-        connections.add(Database.connect(cluster));
+        connections.add(Client.connectAsOperator(cluster));
       }
       loader.storeFrom(first, connections);
     } finally {

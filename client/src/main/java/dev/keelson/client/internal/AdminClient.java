@@ -108,17 +108,23 @@ public final class AdminClient implements Admin {
 
   /** The answer of the first node in the options that knows the others. */
   private Reply.Sessions anySessions() {
-    Reply reply = new Reply.Refused(Reply.Reason.UNAVAILABLE, "No node has joined a database yet");
+    Reply.Reason reason = Reply.Reason.UNAVAILABLE;
+    List<String> refusals = new ArrayList<>();
     for (String address : addresses) {
       try (NodeCall call = askForSessions(address)) {
-        if (!(call.reply() instanceof Reply.Sessions sessions)) {
-          reply = call.reply();
-        } else if (!sessions.nodes().isEmpty()) {
-          return sessions;
+        if (call.reply() instanceof Reply.Refused refusal) {
+          reason = reason == Reply.Reason.UNAVAILABLE ? refusal.reason() : reason;
+          refusals.add(refusal.message());
+        } else if (!Caller.expect(call.reply(), Reply.Sessions.class).nodes().isEmpty()) {
+          return (Reply.Sessions) call.reply();
         }
       }
     }
-    return Caller.expect(reply, Reply.Sessions.class);
+    String why =
+        refusals.isEmpty()
+            ? "No node has joined a database yet"
+            : String.join("; ", refusals.stream().distinct().toList());
+    return Caller.expect(new Reply.Refused(reason, why), Reply.Sessions.class);
   }
 
   private NodeCall askForSessions(String address) {

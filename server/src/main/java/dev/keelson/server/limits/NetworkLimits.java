@@ -19,6 +19,9 @@ public final class NetworkLimits {
   /** Once the node has answered that probe, it has this long to be heard on the lane. */
   public static final Duration PEER_PROBE_GRACE = Duration.ofSeconds(2);
 
+  /** How often a path that may drop full-sized packets is tried. A try can cost its connection. */
+  public static final Duration PEER_BURST_EVERY = Duration.ofSeconds(15);
+
   /**
    * Messages to a node are dropped while this much is unsent, so a stuck peer cannot fill the heap.
    * Below it, a message of any size is taken.

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two members, each of which reaches the other through a cable. */
 @Timeout(90)
@@ -124,7 +123,6 @@ class DeadLinksTest {
 
   /** Pings are small, so each new connection looks sound until a large message sticks in it. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aPathThatDropsOnlyFullSizedPacketsIsNotReportedAsWorking() throws Exception {
     toOne.dropsFullPackets = true;
     toTwo.dropsFullPackets = true;
@@ -136,6 +134,23 @@ class DeadLinksTest {
       assertThat(isBulkWorking(one, 2)).isFalse();
       Thread.sleep(10);
     }
+  }
+
+  @Test
+  void suchAPathIsReportedAsWorkingOnceItIsMended() throws Exception {
+    toOne.dropsFullPackets = true;
+    toTwo.dropsFullPackets = true;
+    one.order(host -> host.send(2, piece(10 * 1400)));
+    one.linksDown.take();
+    one.linksDown.take(); // The first burst has stuck too.
+
+    toOne.dropsFullPackets = false;
+    toTwo.dropsFullPackets = false;
+
+    Puppet.await(() -> isBulkWorking(one, 2) && isBulkWorking(two, 1));
+    assertThat(two.messages)
+        .as("no ping reaches the logic")
+        .allMatch(heard -> heard.message() instanceof PeerMessage.Arriving);
   }
 
   private static PeerMessage piece(int bytes) {

@@ -6,8 +6,13 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.CertificateAuthority;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.health.Survey;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.server.node.health.Health;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,7 +28,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "renew",
     description = "Renew the certificates in folders of credentials, in place.",
-    footer = "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem.")
+    footer = "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem. The first"
+            + " renewal of all nodes asks the cluster, if it runs, whether any node is left out.")
 final class RenewCommand extends Subcommand {
   @Mixin FolderOption folder;
 
@@ -53,7 +59,9 @@ final class RenewCommand extends Subcommand {
     ClusterFolder cluster = folder.get();
     cluster.requireSecured();
     List<Path> due = checkedTargets(cluster);
-    boolean shutsOutOld = cluster.wouldBecomeExclusive(due);
+    boolean seemAll = cluster.wouldBecomeExclusive(due);
+    List<Integer> leftOut = seemAll ? nodesWithoutFolder(cluster) : List.of();
+    boolean shutsOutOld = seemAll && leftOut.isEmpty();
     for (Path target : due) {
       renew(target, cluster, shutsOutOld);
     }
@@ -62,8 +70,31 @@ final class RenewCommand extends Subcommand {
       out()
           .println(
               "The nodes now refuse any node's certificate from before 0.6.0, so copy them all before you restart one.");
+    } else if (seemAll) {
+      out()
+          .printf(
+              "The nodes still take any node's certificate from before 0.6.0, since the folder of node %s is not in %s. Put it back, and renew all nodes together.%n",
+              leftOut.getFirst(), cluster.path());
     }
     return 0;
+  }
+
+  /** Only the cluster knows of a node whose folder has been moved away. None if it is silent. */
+  private static List<Integer> nodesWithoutFolder(ClusterFolder cluster) throws IOException {
+    if (cluster.addresses().isEmpty() || !Files.isDirectory(cluster.admin())) {
+      return List.of();
+    }
+    ClientOptions options = ClientOptions.of(cluster.addresses().toArray(String[]::new));
+    List<String> revoked = cluster.revoked();
+    try (Survey survey = new Survey(options.withCredentials(cluster.admin()))) {
+      return survey.take().nodes().stream()
+          .map(Health.Member::node)
+          .filter(node -> !cluster.nodes().contains(node))
+          .filter(node -> !revoked.contains(CertificateAuthority.nodeName(node)))
+          .toList();
+    } catch (KeelsonException unusableAdmin) {
+      return List.of(); // It may be what is being renewed.
+    }
   }
 
   /** A replaced node's folder stays beside the others, so among several it is passed over. */

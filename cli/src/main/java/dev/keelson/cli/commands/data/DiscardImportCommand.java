@@ -7,6 +7,7 @@ import dev.keelson.cli.console.Progress;
 import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,7 +25,7 @@ public final class DiscardImportCommand extends Subcommand {
   @Override
   public Integer call() {
     try (Database database =
-        Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
+        Client.connectAsOperator(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
       Progress progress = progress();
       ImportJournal.Removal removal = find(database).remove(status -> progress.say(status.get()));
       out()

@@ -10,6 +10,7 @@ import dev.keelson.cli.transfer.GzipInput;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.internal.Client;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +54,7 @@ public final class ImportCommand extends Subcommand {
     try (var job = new InterruptibleJob(progress());
         InputStream input = file == null ? System.in : Files.newInputStream(file);
         InputStream text = file != null && TransferOptions.isGzip(file) ? gunzip(input) : input;
-        Database database = Database.connect(options())) {
+        Database database = Client.connectAsOperator(options())) {
       Importer.Result result =
           new Importer(
                   database, options(), replaceRoots, job, note -> err().println(printable(note)))

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
     footer =
         """
 
-        Exit code: 0 healthy, 3 degraded, 4 unavailable.
+        Exit code: 0 healthy, 3 degraded, 4 unavailable, or not shown to you.
 
         A cluster is also degraded if one loss would be too many: it has two nodes, fewer than
         three replicas, or too much in one zone. Site nodes and expiring certificates do not
@@ -112,7 +112,7 @@ public final class StatusCommand extends Subcommand {
     return switch (health.state()) {
       case HEALTHY -> 0;
       case DEGRADED -> 3;
-      case UNAVAILABLE -> 4;
+      case UNAVAILABLE, UNKNOWN -> 4;
     };
   }
 

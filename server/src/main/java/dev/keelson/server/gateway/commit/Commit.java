@@ -300,18 +300,26 @@ final class Commit {
         onAbandoned();
       }
     } else if (now >= deadlineMicros && !isOnlySlow(now)) {
-      String what =
-          parts.stream()
-              .filter(part -> !part.isDurable())
-              .map(part -> "Shard " + part.shard())
-              .findFirst()
-              .orElse("The sequencer");
-      giveUpForLackOfMajority(what);
+      giveUpOnDeadline();
     } else if (phase == Phase.STAGED) {
       ask();
     } else if (now >= resendMicros) {
       resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
       parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
+    }
+  }
+
+  private void giveUpOnDeadline() {
+    String what =
+        parts.stream()
+            .filter(part -> !part.isDurable())
+            .map(part -> "Shard " + part.shard())
+            .findFirst()
+            .orElse("The sequencer");
+    if (phase == Phase.STAGING && areMajoritiesThere()) {
+      giveUp(Reason.UNAVAILABLE, what + " did not store the writes in time: its links or disks are slow");
+    } else {
+      giveUpForLackOfMajority(what);
     }
   }
 

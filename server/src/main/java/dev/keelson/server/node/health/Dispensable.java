@@ -11,7 +11,7 @@ public final class Dispensable {
 
   /** In plain words, why the cluster may still need this node's files. */
   public static Optional<String> objection(Health health, int node) {
-    if (health.state() == Health.State.UNAVAILABLE) {
+    if (health.state() != Health.State.HEALTHY && health.state() != Health.State.DEGRADED) {
       return Optional.of("the other nodes do not serve without it");
     }
     List<NodeStatus.Shard> own =

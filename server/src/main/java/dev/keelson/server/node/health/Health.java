@@ -59,7 +59,9 @@ public record Health(
     /** Everything is served, with less to spare than there should be. */
     DEGRADED,
     /** The sequencer lacks a majority, or a shard lacks one that has room for writes. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** There is a leader, and the nodes show no more than that to this caller. */
+    UNKNOWN
   }
 
   /**
@@ -135,6 +137,7 @@ public record Health(
               ? "Degraded: the cluster serves, but do not stop another node."
               : "Degraded, and " + unserved;
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
+      case UNKNOWN -> "Unknown: the nodes have a leader, but do not show you their full status.";
     };
   }
 
@@ -217,8 +220,9 @@ public record Health(
                 String.join(" ", says(status.node(), status.waiting()));
           });
     }
+    boolean isLed = statuses(answers).anyMatch(one -> one.identity() != 0 && one.leader() != 0 && isWithheld(one));
     return new Health(
-        State.UNAVAILABLE,
+        isLed ? State.UNKNOWN : State.UNAVAILABLE,
         false,
         "",
         0,
@@ -296,10 +300,12 @@ public record Health(
       nodes.addAll(mirrors);
     }
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
-    State state =
-        !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
-            ? State.UNAVAILABLE
-            : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    State state = problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    if (!led || isSuspended || !stranded.isEmpty() || !full.isEmpty()) {
+      state = State.UNAVAILABLE;
+    } else if (isWithheld(view) && view.shards().isEmpty()) {
+      state = State.UNKNOWN;
+    }
     return new Health(
         state,
         settled,

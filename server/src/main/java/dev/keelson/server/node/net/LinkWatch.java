@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A lane that is quiet is pinged. Silence alone proves nothing, since the node may be paused, so
  * a lane that stays silent is judged by a probe on a new connection.
  *
+ * <p>A path with too small an MTU passes pings, and swallows full-sized packets. So once a lane has
+ * ended in silence, large messages count as passing only when a burst of pings has been answered.
+ *
  * <p>Time is counted in the ticks at which this node was reading, so its own stalls do not count.
  */
 final class LinkWatch {
@@ -34,6 +37,10 @@ final class LinkWatch {
   private static final long SUSPECT_TICKS = NetworkLimits.PEER_PROBE_AFTER.dividedBy(TICK);
   private static final long GRACE_TICKS = NetworkLimits.PEER_PROBE_GRACE.dividedBy(TICK);
   private static final long GIVE_UP_TICKS = NetworkLimits.DIAL_PATIENCE.dividedBy(TICK);
+  private static final long BURST_TICKS = NetworkLimits.PEER_BURST_EVERY.dividedBy(TICK);
+
+  /** Enough to fill a jumbo frame. */
+  private static final int BURST_PINGS = 2000;
 
   // Pings are questions that every release answers on the lane that they came by. This number is
   // in no question of the logic's, which ignores an answer that has it.
@@ -52,6 +59,11 @@ final class LinkWatch {
   private long ticksSinceProbe;
   private long ticksSinceAnswer;
 
+  /** Above 0 while it is in doubt whether full-sized packets pass. */
+  private int pongsOwed;
+
+  private long ticksSinceBurst = BURST_TICKS;
+
   LinkWatch(PeerLane control, PeerLane bulk, Supplier<Future<Probe>> prober) {
     this.control = control;
     this.bulk = bulk;
@@ -69,6 +81,8 @@ final class LinkWatch {
     } else if (BULK_PING.equals(message)) {
       bulk.send(BULK_PONG);
       return false;
+    } else if (BULK_PONG.equals(message) && pongsOwed > 0 && --pongsOwed == 0) {
+      ticksSinceBurst = BURST_TICKS;
     }
     return !CONTROL_PONG.equals(message) && !BULK_PONG.equals(message);
   }
@@ -83,6 +97,7 @@ final class LinkWatch {
         lane.send(lane.bulk ? BULK_PING : CONTROL_PING);
       }
     }
+    checkFullPackets(isMember);
     if (probe != null) {
       ticksSinceProbe++;
       judge(probe.isDone() ? probe.resultNow() : null);
@@ -95,7 +110,20 @@ final class LinkWatch {
 
   /** Whether large messages pass, as far as this node knows. */
   boolean isBulkWorking() {
-    return bulk.isOpen() && bulk.silentTicks() < SUSPECT_TICKS + GRACE_TICKS;
+    return bulk.isOpen() && bulk.silentTicks() < SUSPECT_TICKS + GRACE_TICKS && pongsOwed == 0;
+  }
+
+  private void checkFullPackets(boolean isMember) {
+    if (Math.max(control.takeSilenceAtEnd(), bulk.takeSilenceAtEnd()) >= SUSPECT_TICKS) {
+      pongsOwed = BURST_PINGS;
+    }
+    if (++ticksSinceBurst > BURST_TICKS && pongsOwed > 0 && isMember && bulk.isOpen()) {
+      ticksSinceBurst = 0;
+      pongsOwed = BURST_PINGS;
+      for (int ping = 0; ping < BURST_PINGS; ping++) {
+        bulk.send(BULK_PING);
+      }
+    }
   }
 
   private void judge(@Nullable Probe found) {

@@ -62,6 +62,7 @@ final class PeerLane {
   private int failures;
   private long lastDialNanos = System.nanoTime() - IDLE_REDIAL_NANOS;
   private long silentTicks;
+  private long silentTicksAtEnd;
 
   PeerLane(
       int self,
@@ -132,6 +133,13 @@ final class PeerLane {
     return silentTicks;
   }
 
+  /** For how long the connections that have ended since the last call had been silent. */
+  long takeSilenceAtEnd() {
+    long ticks = silentTicksAtEnd;
+    silentTicksAtEnd = 0;
+    return ticks;
+  }
+
   /** Whether that attempt has neither ended nor been given up. */
   boolean awaits(long attempt) {
     return dialing && attempt == lastAttempt;
@@ -173,6 +181,7 @@ final class PeerLane {
   void onEnded(PeerConnection link) {
     if (link.equals(dialed) || link.equals(accepted)) {
       PeerConnection other = link.equals(dialed) ? accepted : dialed;
+      silentTicksAtEnd = Math.max(silentTicksAtEnd, silentTicks);
       dialed = null;
       accepted = null;
       route = null;

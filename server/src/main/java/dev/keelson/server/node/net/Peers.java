@@ -104,7 +104,7 @@ final class Peers {
   }
 
   boolean isBulkWorking(int node) {
-    return peers.get(node) instanceof Peer peer && peer.isBulkWorking;
+    return peers.get(node) instanceof Peer peer && peer.isBulkWorking && peer.bulk.isOpen();
   }
 
   long droppedMessages() {

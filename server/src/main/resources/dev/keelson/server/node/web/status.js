@@ -46,7 +46,7 @@ const charts = [
   chart("Mean sync time, this node", millis, mean("sync_micros", "syncs")),
 ];
 
-const MOODS = { healthy: "good", degraded: "warn", unavailable: "bad" };
+const MOODS = { healthy: "good", degraded: "warn", unavailable: "bad", unknown: "warn" };
 
 function showState(text, mood, stale) {
   Object.assign(byId("state"), { textContent: text, className: `badge ${mood}` });
