@@ -20,7 +20,7 @@ public final class NetworkLimits {
   public static final Duration PEER_PROBE_GRACE = Duration.ofSeconds(2);
 
   /** How often a path that may drop full-sized packets is tried. A try can cost its connection. */
-  public static final Duration PEER_BURST_EVERY = Duration.ofSeconds(15);
+  public static final Duration PEER_BURST_EVERY = Duration.ofSeconds(10);
 
   /**
    * Messages to a node are dropped while this much is unsent, so a stuck peer cannot fill the heap.

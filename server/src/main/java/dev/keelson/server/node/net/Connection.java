@@ -62,6 +62,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     drop(why);
   }
 
+  final boolean isInTinyFrame() {
+    return frames.isInTinyFrame();
+  }
+
   final long receivedBytes() {
     return receivedBytes;
   }

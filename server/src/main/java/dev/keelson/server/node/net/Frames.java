@@ -40,6 +40,11 @@ final class Frames {
     return lengthBytes > 0;
   }
 
+  /** Whether the input has stopped within a frame that is tiny, or may yet prove so. */
+  boolean isInTinyFrame() {
+    return isInFrame() && (lengthBytes < Integer.BYTES || length <= HEAD_BYTES);
+  }
+
   /** Consumes all of the input, or throws {@link MalformedException}. */
   void read(ByteBuffer input) {
     while (input.hasRemaining()) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A lane that is quiet is pinged. Silence alone proves nothing, since the node may be paused, so
  * a lane that stays silent is judged by a probe on a new connection.
  *
- * <p>A path with too small an MTU passes pings, and swallows full-sized packets. So once a lane has
- * ended in silence, large messages count as passing only when a burst of pings has been answered.
+ * <p>A path with too small an MTU passes pings, and swallows full-sized packets. So a new
+ * connection for large messages counts as working only once a burst of pings has been answered.
  *
  * <p>Time is counted in the ticks at which this node was reading, so its own stalls do not count.
  */
@@ -62,6 +62,7 @@ final class LinkWatch {
   /** Above 0 while it is in doubt whether full-sized packets pass. */
   private int pongsOwed;
 
+  private long seenOpenings;
   private long ticksSinceBurst = BURST_TICKS;
 
   LinkWatch(PeerLane control, PeerLane bulk, Supplier<Future<Probe>> prober) {
@@ -114,7 +115,8 @@ final class LinkWatch {
   }
 
   private void checkFullPackets(boolean isMember) {
-    if (Math.max(control.takeSilenceAtEnd(), bulk.takeSilenceAtEnd()) >= SUSPECT_TICKS) {
+    if (seenOpenings != bulk.openings()) {
+      seenOpenings = bulk.openings();
       pongsOwed = BURST_PINGS;
     }
     if (++ticksSinceBurst > BURST_TICKS && pongsOwed > 0 && isMember && bulk.isOpen()) {

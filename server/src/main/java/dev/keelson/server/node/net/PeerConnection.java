@@ -66,7 +66,7 @@ final class PeerConnection extends Connection {
   @Override
   void onPartialInput() {
     lane.onHeard();
-    if (lane.bulk && System.nanoTime() - toldNanos >= PROGRESS_NANOS) {
+    if (lane.bulk && !isInTinyFrame() && System.nanoTime() - toldNanos >= PROGRESS_NANOS) {
       toldNanos = System.nanoTime();
       lane.inbox.onArriving(lane.node);
     }

@@ -62,7 +62,7 @@ final class PeerLane {
   private int failures;
   private long lastDialNanos = System.nanoTime() - IDLE_REDIAL_NANOS;
   private long silentTicks;
-  private long silentTicksAtEnd;
+  private long openings;
 
   PeerLane(
       int self,
@@ -120,6 +120,11 @@ final class PeerLane {
     return route != null;
   }
 
+  /** How often it has been opened. */
+  long openings() {
+    return openings;
+  }
+
   /** Bytes have come from the other node, or it has said that this node's are arriving. */
   void onHeard() {
     silentTicks = 0;
@@ -133,13 +138,6 @@ final class PeerLane {
     return silentTicks;
   }
 
-  /** For how long the connections that have ended since the last call had been silent. */
-  long takeSilenceAtEnd() {
-    long ticks = silentTicksAtEnd;
-    silentTicksAtEnd = 0;
-    return ticks;
-  }
-
   /** Whether that attempt has neither ended nor been given up. */
   boolean awaits(long attempt) {
     return dialing && attempt == lastAttempt;
@@ -151,6 +149,7 @@ final class PeerLane {
         accepted != null && (accepted.receivedBytes() > 0 || node < self) ? accepted : link;
     dialed = link;
     route = chosen;
+    openings++;
     onHeard();
     chosen.sendNewest(waiting);
     endAttempt();
@@ -181,7 +180,6 @@ final class PeerLane {
   void onEnded(PeerConnection link) {
     if (link.equals(dialed) || link.equals(accepted)) {
       PeerConnection other = link.equals(dialed) ? accepted : dialed;
-      silentTicksAtEnd = Math.max(silentTicksAtEnd, silentTicks);
       dialed = null;
       accepted = null;
       route = null;
