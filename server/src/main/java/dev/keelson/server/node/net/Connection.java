@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   private final Frames frames;
   private final @Nullable Inlet inlet;
   private final Outlet outlet;
+  private final boolean isEncrypted;
 
   /** The frames of this step that the outlet has not been given yet. */
   private @Nullable Output gathered;
@@ -42,6 +44,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     this.traffic = traffic;
     frames = new Frames(traffic.scratch, this);
     inlet = Inlet.of(channel, traffic.buffers);
+    isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     outlet = new Outlet(channel, traffic.buffers, bytes -> changeBacklog(-bytes));
   }
 
@@ -192,7 +195,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   }
 
   private void onInputPaused() {
-    if (!ended && (!gotInput || frames.isInFrame())) {
+    if (!ended && ((!gotInput && isEncrypted) || frames.isInFrame())) {
       onPartialInput();
     }
     gotInput = false;

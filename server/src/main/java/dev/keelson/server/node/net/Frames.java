@@ -22,6 +22,9 @@ final class Frames {
   /** Enough of a frame to tell which call it is. */
   private static final int HEAD_BYTES = 10;
 
+  /** A ping has less. */
+  private static final int TINY_BYTES = 32;
+
   private final byte[] scratch;
   private final Sink sink;
   private int lengthBytes;
@@ -42,7 +45,7 @@ final class Frames {
 
   /** Whether the input has stopped within a frame that is tiny, or may yet prove so. */
   boolean isInTinyFrame() {
-    return isInFrame() && (lengthBytes < Integer.BYTES || length <= HEAD_BYTES);
+    return isInFrame() && (lengthBytes < Integer.BYTES || length <= TINY_BYTES);
   }
 
   /** Consumes all of the input, or throws {@link MalformedException}. */

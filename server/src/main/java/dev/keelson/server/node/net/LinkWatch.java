@@ -39,8 +39,8 @@ final class LinkWatch {
   private static final long GIVE_UP_TICKS = NetworkLimits.DIAL_PATIENCE.dividedBy(TICK);
   private static final long BURST_TICKS = NetworkLimits.PEER_BURST_EVERY.dividedBy(TICK);
 
-  /** Enough to fill a jumbo frame. */
-  private static final int BURST_PINGS = 2000;
+  /** At 15 bytes each, enough to fill a jumbo frame. */
+  private static final int BURST_PINGS = 700;
 
   // Pings are questions that every release answers on the lane that they came by. This number is
   // in no question of the logic's, which ignores an answer that has it.
