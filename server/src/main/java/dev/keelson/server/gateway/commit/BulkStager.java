@@ -160,6 +160,13 @@ final class BulkStager {
               .anyMatch(target -> !target.leftOut && !isIdleFor(target, micros));
     }
 
+    /** Whether pieces are queued on a link that moves bytes. */
+    boolean isStillArriving() {
+      return targets.values().stream()
+          .anyMatch(
+              target -> target.unansweredBytes > 0 && context.linkNow(target.node) < context.now());
+    }
+
     /** Whether that node is sent no more, since its link broke. */
     boolean leavesOut(int node) {
       return targets.get(node) instanceof Target target && target.leftOut;

@@ -316,8 +316,8 @@ final class Commit {
             .map(part -> "Shard " + part.shard())
             .findFirst()
             .orElse("The sequencer");
-    if (phase == Phase.STAGING && areMajoritiesThere()) {
-      giveUp(Reason.UNAVAILABLE, what + " did not store the writes in time: its links or disks are slow");
+    if (upload != null && upload.isStillArriving()) {
+      giveUp(Reason.UNAVAILABLE, what + " did not get the writes in time, since its links are slow");
     } else {
       giveUpForLackOfMajority(what);
     }
