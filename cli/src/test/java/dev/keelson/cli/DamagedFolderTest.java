@@ -119,7 +119,11 @@ class DamagedFolderTest {
   }
 
   private boolean hasCheckpoint() {
-    return cluster.awaitReady(Clusters.PATIENCE, Progress.silent()).node(1).get().measures()
+    return cluster
+            .awaitReady(Clusters.PATIENCE, Progress.silent())
+            .node(1)
+            .get()
+            .measures()
             .getOrDefault("store_checkpointed_bytes", 0L)
         > 0;
   }

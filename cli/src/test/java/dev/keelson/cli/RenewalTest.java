@@ -109,7 +109,9 @@ class RenewalTest {
   }
 
   @Test
-  @ExpectedToFail(value = "No node answers to say that it exists", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "No node answers to say that it exists",
+      withExceptions = AssertionError.class)
   void aNodeWhoseFolderHasMovedAwayIsNotCutOffByTheOthersRenewal() throws IOException {
     ClusterFolder cluster = earlierReleasesFolder();
     Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));

@@ -3,7 +3,6 @@ package dev.keelson.cli.transfer;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.Client;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;

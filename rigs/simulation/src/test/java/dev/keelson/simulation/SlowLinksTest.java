@@ -2,7 +2,6 @@ package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;

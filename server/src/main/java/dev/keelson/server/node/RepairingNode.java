@@ -47,7 +47,8 @@ public final class RepairingNode {
 
   /**
    * @param settings the file that the settings came from
-   * @param onFailure hears of a failure that ends the node, whose closing may hang. It must not wait
+   * @param onFailure hears of a failure that ends the node, whose closing may hang. It must not
+   *     wait
    */
   public RepairingNode(NodeConfig config, Path settings, Consumer<Throwable> onFailure) {
     this(config, settings, onFailure, PEERS_PATIENCE);

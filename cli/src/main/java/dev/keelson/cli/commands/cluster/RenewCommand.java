@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "renew",
     description = "Renew the certificates in folders of credentials, in place.",
-    footer = "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem. The first"
+    footer =
+        "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem. The first"
             + " renewal of all nodes asks the cluster, if it runs, whether any node is left out.")
 final class RenewCommand extends Subcommand {
   @Mixin FolderOption folder;

@@ -317,7 +317,8 @@ final class Commit {
             .findFirst()
             .orElse("The sequencer");
     if (upload != null && upload.isStillArriving()) {
-      giveUp(Reason.UNAVAILABLE, what + " did not get the writes in time, since its links are slow");
+      giveUp(
+          Reason.UNAVAILABLE, what + " did not get the writes in time, since its links are slow");
     } else {
       giveUpForLackOfMajority(what);
     }

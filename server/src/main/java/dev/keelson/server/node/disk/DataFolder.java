@@ -116,8 +116,9 @@ final class DataFolder implements Closeable {
   }
 
   /**
-   * Moves a stopped node's files into {@link #damagedIn}, and so leaves its folder unused. The store
-   * goes first and the marker last, so no node starts on what a crash leaves, and this can go on.
+   * Moves a stopped node's files into {@link #damagedIn}, and so leaves its folder unused. The
+   * store goes first and the marker last, so no node starts on what a crash leaves, and this can go
+   * on.
    */
   static void setAside(Path path) throws IOException {
     DataFolder folder = new DataFolder(DiskReads.ofStoppedNode(), path.toRealPath(), 0, 0);

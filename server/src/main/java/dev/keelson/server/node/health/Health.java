@@ -220,7 +220,9 @@ public record Health(
                 String.join(" ", says(status.node(), status.waiting()));
           });
     }
-    boolean isLed = statuses(answers).anyMatch(one -> one.identity() != 0 && one.leader() != 0 && isWithheld(one));
+    boolean isLed =
+        statuses(answers)
+            .anyMatch(one -> one.identity() != 0 && one.leader() != 0 && isWithheld(one));
     return new Health(
         isLed ? State.UNKNOWN : State.UNAVAILABLE,
         false,

@@ -43,7 +43,8 @@ public final class ClusterHealth {
     if (latest == null || latest.isDone()) {
       List<String> members = own.members().stream().map(NodeStatus.Member::address).toList();
       latest =
-          Background.supply(() -> pollFrom(members.isEmpty() ? List.of(node.advertise()) : members));
+          Background.supply(
+              () -> pollFrom(members.isEmpty() ? List.of(node.advertise()) : members));
     }
     return latest;
   }

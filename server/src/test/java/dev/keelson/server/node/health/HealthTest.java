@@ -107,7 +107,8 @@ class HealthTest {
 
   @Test
   void aNodesFilesAreNeededWhileAnotherReplicaLacksAnything() {
-    assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), up(3), down(4))), 4)).isEmpty();
+    assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), up(3), down(4))), 4))
+        .isEmpty();
     for (String lack : List.of("history_fetching", "damaged_pages", "store_damaged_indexes")) {
       var measure = List.of(new NodeStatus.Measure(lack, 1));
       PollAnswer lacking = given(3, DATABASE, measure, List.of(), List.of());
