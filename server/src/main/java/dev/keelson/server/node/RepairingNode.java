@@ -147,12 +147,7 @@ public final class RepairingNode {
     Optional<String> objection = objectionOfFolder();
     if (objection.isEmpty()) {
       LOG.error("{} Node {} asks whether the others can repair it", damage, config.node());
-      long end = System.nanoTime() + patience.toNanos();
-      while ((objection = objection(false)).isPresent()
-          && System.nanoTime() - end < 0
-          && !isStopping) {
-        Thread.sleep(POLL);
-      }
+      objection = awaitOthers();
     }
     if (objection.isPresent()) {
       LOG.error("Node {} does not repair itself: {}", config.node(), objection.get());
@@ -169,6 +164,18 @@ public final class RepairingNode {
         config.node(),
         files.path());
     return true;
+  }
+
+  /** Returns the objection that is left when the patience ends. */
+  private Optional<String> awaitOthers() throws InterruptedException {
+    long end = System.nanoTime() + patience.toNanos();
+    while (true) {
+      Optional<String> objection = objection(false);
+      if (objection.isEmpty() || System.nanoTime() - end >= 0 || isStopping) {
+        return objection;
+      }
+      Thread.sleep(POLL);
+    }
   }
 
   private Optional<String> objectionOfFolder() {
