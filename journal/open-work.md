@@ -39,7 +39,7 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 - A node's TLS library ends a connection after 32 key updates in a row. That is among the known costs, and has no test.
 - The known issues on offline reads, a full stack and busy carriers are untouched. So are those on starved nodes, sums and distant updates.
 - The README is over its 900 words, and the manual over its 20,000.
-- The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts that fail on other seeds](scripts-on-other-seeds.md).
+- The checkers: [the remaining excuses](measurements/seventeen-excuses.md), and [the scripts that fail on other seeds](measurements/scripts-on-other-seeds.md).
 
 ## Leads
 
@@ -48,9 +48,9 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 - **A scripted test has one seed.** `DeferredValuesTest` passed for an hour beside a fault that three seeds of twelve showed: a commit waited before staging for a deferred one.
   `SixServersTest` passes with some settings of the window and not with others, and `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` has failed on some commits.
 - Three torture runs lost history after `small-disks`, before one node could no longer raise the horizon alone. Only one of their seeds was run again after that (959749; not 811).
-  Several runs on overloaded cores had calls time out after 4 s. [Lack of CPU alone does that](calls-that-timed-out-in-torture.md), but not every case is traced.
+  Several runs on overloaded cores had calls time out after 4 s. [Lack of CPU alone does that](decisions/calls-that-timed-out-in-torture.md), but not every case is traced.
 - Seed 83715 lost history to three faults at once, which is a known issue.
 - No independent review has read how the window steers. `Replica.saveBeforeCounting` has no test that needs it. The simulation always works in rounds of the log, though a real node does so only above 4,000 commits a second.
-- These tests ask less than they did, each since its design changed. `SessionPropertyTest` allows new ids to a redone body that lost a source. [`ReservationsTest`](review-of-rounds-and-tables.md) promises a slow request no place after 2 s.
-  [`UnequalDisksTest` and the torture run](review-of-disks-and-size.md) follow the new rule for full disks, and the run's excuse for a refusal does not check the shard. [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](busy-pages.md) changed too.
+- These tests ask less than they did, each since its design changed. `SessionPropertyTest` allows new ids to a redone body that lost a source. [`ReservationsTest`](measurements/review-of-rounds-and-tables.md) promises a slow request no place after 2 s.
+  [`UnequalDisksTest` and the torture run](measurements/review-of-disks-and-size.md) follow the new rule for full disks, and the run's excuse for a refusal does not check the shard. [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](decisions/busy-pages.md) changed too.
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.

@@ -30,7 +30,7 @@ The rules on the floor tried to keep the holder from having to copy, and each le
 
 ## Fix
 
-The ledger already keeps the decisions of such a hole, above the floor or as a [replay window](../a-long-absence-lost-the-last-copy-of-some-versions.md). They name every version in it.
+The ledger already keeps the decisions of such a hole, above the floor or as a [replay window](a-long-absence-lost-the-last-copy-of-some-versions.md). They name every version in it.
 So when no peer offers a stretch, a node asks all nodes for those exact versions, itself included, and makes a patch of them (`PatchFetch.pieceTogether`). History is given up only if some version is on no node.
 
 Two smaller changes were needed. A replica that must copy now applies the replay window too. And donors are asked for exact versions: the holder of the first script becomes one, and the script failed until it was asked.

@@ -4,7 +4,7 @@ Two known issues had one cause: a replica reported what its runs take on disk, w
 
 ## Replaced versions counted
 
-**How it showed.** A drain was told that no other node has room. [An earlier attempt](../a-shards-size-counts-replaced-versions.md) reported the store's tally of live bytes, and was undone, because that guesses and can be too small.
+**How it showed.** A drain was told that no other node has room. [An earlier attempt](a-shards-size-counts-replaced-versions.md) reported the store's tally of live bytes, and was undone, because that guesses and can be too small.
 
 **Fix.** The tally now also sums what is *certainly* replaced: blocks that newer runs hide whole, and objects whose size it has read. A replica reports its runs less that, so the figure can only be too large.
 That is exact for objects over 8 KiB, which have their own blocks. Small objects that are edited at random leave most blocks partly hidden. So while a drain is stalled, which each node sees in its ledger, the merging thread measures those blocks when it is idle, at one small read each. No message is needed.

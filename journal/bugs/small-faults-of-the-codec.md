@@ -12,4 +12,4 @@ The price is a note of about 200 bytes for each cached record with such a number
 **Very many old sets ran a write out of memory.** Each array that may be a list has a note that guards its order, so 70,000 sets took 80 MB to rewrite, against 56 MB with `@Unordered`.
 A smaller note would only move the point of failure. So the notes stop at 20,000, and a write of such an object is refused, naming the mark. It can still be read and deleted.
 At first the refusal came after the value had been read back, and 70,000 sets still exhausted 64 MB in one run of three. It now comes before that.
-A set past the limit that is copied into another object is stored there as a set. The refusal of a constructor that reorders an old map stays, for [the reasons given before](../unmarked-old-sets.md), and is now a stated limit.
+A set past the limit that is copied into another object is stored there as a set. The refusal of a constructor that reorders an old map stays, for [the reasons given before](unmarked-old-sets.md), and is now a stated limit.

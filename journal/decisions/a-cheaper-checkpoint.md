@@ -1,6 +1,6 @@
 # A cheaper checkpoint, and a cold page in one wait
 
-**This holds.** It replaces the decimal directories of [history files](../history-files.md). No format changes.
+**This holds.** It replaces the decimal directories of [history files](history-files.md). No format changes.
 
 ## The problem
 

@@ -46,7 +46,7 @@ Each row is one run, and nothing in reconnecting was changed for them. A full ca
 
 ## A jump in the round trip
 
-A lease had to cover [a sudden delay twice](../a-jump-in-the-round-trip-ends-a-lock.md), since a new stamp came only in answer to a heartbeat. A gateway now sends its stamps unasked to a holder that has been silent for 0.75 s, for as long as a lease. The client repeats them as it always did, so a delayed message still lengthens nothing.
+A lease had to cover [a sudden delay twice](../bugs/a-jump-in-the-round-trip-ends-a-lock.md), since a new stamp came only in answer to a heartbeat. A gateway now sends its stamps unasked to a holder that has been silent for 0.75 s, for as long as a lease. The client repeats them as it always did, so a delayed message still lengthens nothing.
 
 That alone kept the lock at 3.5 s, and lost it at 4 s on ten seeds of ten: the client had closed the silent session, and so heard no more stamps. A holder now keeps its place as above. `LocksTest` passes with jumps of 3 to 4.9 s on ten seeds.
 

@@ -1,6 +1,6 @@
 # A packed index, and no more merging
 
-**This holds.** It follows [the summaries of indexes](../index-summaries.md).
+**This holds.** It follows [the summaries of indexes](index-summaries.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # A table names its records
 
-**This holds.** It closes [a table takes a record of another type](../a-table-took-a-record-of-another-type.md).
+**This holds.** It closes [a table takes a record of another type](../bugs/a-table-took-a-record-of-another-type.md).
 
 A definition lists the records that the table was created for, and a program whose type has none of them can add no member.
 That was tried before and undone, because a right program that had retired the first subtypes was shut out for good. The library cannot tell it from a mistaken one, so now the program says which it is: `addMemberTypes`, once.

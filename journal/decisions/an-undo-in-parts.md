@@ -1,6 +1,6 @@
 # An undo that no transaction can hold is made in parts
 
-This holds. It replaces the refusal in [A large deletion cannot be undone](../undo-of-a-large-deletion.md).
+This holds. It replaces the refusal in [A large deletion cannot be undone](../bugs/undo-of-a-large-deletion.md).
 
 It was taken out once, when [an independent model tester](../measurements/independent-test-of-large-undos.md) found two wrong results, and put back with these changes:
 

@@ -1,6 +1,6 @@
 # Catching up without fetching twice
 
-**This holds.** It follows [two attempts to slow the writers](../a-restarted-node-never-caught-up.md), and slows nobody.
+**This holds.** It follows [two attempts to slow the writers](../bugs/a-restarted-node-never-caught-up.md), and slows nobody.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Keelson finds dead links itself
 
-**This holds.** It replaces TCP's own timeouts, which [TLS and connections](../connections.md#a-dialed-node-answers-the-hello) chose.
+**This holds.** It replaces TCP's own timeouts, which [TLS and connections](connections.md#a-dialed-node-answers-the-hello) chose.
 
 **The problem.** An independent model tester cut a node off for 119 s, with a temporary folder mounted `noexec`. Netty then has no epoll, NIO has no `TCP_USER_TIMEOUT`, and TCP backed off for two more minutes after the repair.
 The same tester found that `status` said healthy while a connection for large messages was broken: it was dialled only when needed, and nothing watched it.

@@ -1,6 +1,6 @@
 # Keys come only from stored bytes, and `get` refuses a member that shows another
 
-**This holds.** It closes what [a constructor changes a key](../a-constructor-changes-a-key.md) left open.
+**This holds.** It closes what [a constructor changes a key](../bugs/a-constructor-changes-a-key.md) left open.
 
 ## The problem
 

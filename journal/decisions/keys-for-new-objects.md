@@ -1,6 +1,6 @@
 # A redo keeps an id only for a key
 
-This holds. It replaces [ids by position](../ids-through-a-redo.md) and [the choice among rules that guess](../no-rule-for-ids-suits-every-body.md).
+This holds. It replaces [ids by position](ids-through-a-redo.md) and [the choice among rules that guess](../bugs/no-rule-for-ids-suits-every-body.md).
 
 ## The problem
 

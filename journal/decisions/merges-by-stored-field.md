@@ -1,6 +1,6 @@
 # The library merges by stored field
 
-**This holds.** It replaces [the guessed base](../a-merge-was-given-a-guessed-base.md) and the recipe that the manual gave for merges.
+**This holds.** It replaces [the guessed base](../bugs/a-merge-was-given-a-guessed-base.md) and the recipe that the manual gave for merges.
 
 ## The problem
 

@@ -27,7 +27,7 @@ One seed each. A cell is transactions a second, and then the plan's changes. The
 | Uneven delays and no overload, 120,000 offered, mostly reads | 119,097; 36 | 118,807; 37 | **86,150;** 47 |
 | The same, 26,000 updates offered | 25,270; 45 | Not run | **7,050;** 49 |
 
-The pace is best where a card is simply full. But delays that last longer than its period look like a queue, and it then throttles a healthy cluster, as [the first window did](../commit-window.md#it-throttled-a-healthy-cluster).
+The pace is best where a card is simply full. But delays that last longer than its period look like a queue, and it then throttles a healthy cluster, as [the first window did](../measurements/commit-window.md#it-throttled-a-healthy-cluster).
 
 ## On real processes
 

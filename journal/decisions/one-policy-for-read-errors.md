@@ -1,6 +1,6 @@
 # One policy for read errors
 
-**This holds.** It replaces the handling of [a passing read error erased history](../a-passing-read-error-erased-history.md), and keeps its minute of grace.
+**This holds.** It replaces the handling of [a passing read error erased history](../bugs/a-passing-read-error-erased-history.md), and keeps its minute of grace.
 
 ## The problem
 

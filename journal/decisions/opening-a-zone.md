@@ -67,7 +67,7 @@ Earlier runs of the 20 zones by one box took up to 3.2 s. Python, whose queries 
 | The client guesses as if it had none, while three fetches in four are passed on | 1,258 | 2,178 | 2,678 |
 | and the site node's first window is a workstation's | 942 | 2,178 | 2,678 |
 
-[Guessing freely behind every site node](../site-nodes.md) had wasted its link, so a warm one still draws few guesses. In `drift` with 20 of 40 workstations behind a site node at 100 ms, three alternating runs on a noisy machine gave a distant read's median as 108 to 113 ms before and 107 to 114 after. The link carried 2.8 to 3.1 kB a transaction before, and 2.7 to 3.1 after. Requests rose from 2.93–2.98 a transaction to 2.96–3.05.
+[Guessing freely behind every site node](site-nodes.md) had wasted its link, so a warm one still draws few guesses. In `drift` with 20 of 40 workstations behind a site node at 100 ms, three alternating runs on a noisy machine gave a distant read's median as 108 to 113 ms before and 107 to 114 after. The link carried 2.8 to 3.1 kB a transaction before, and 2.7 to 3.1 after. Requests rose from 2.93–2.98 a transaction to 2.96–3.05.
 
 `site preload` is an ordinary client that reads through the site node, so the protocol is unchanged. It asks for whole pages, as workstations may.
 

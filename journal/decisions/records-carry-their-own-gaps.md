@@ -1,6 +1,6 @@
 # A nested record carries its own absent and unknown fields
 
-**This holds.** It replaces the pairing of old records with new ones in [nested defaults](../nested-default-is-stored-unasked.md) and [rebuilt records](../rebuilt-record-loses-unknown-fields.md).
+**This holds.** It replaces the pairing of old records with new ones in [nested defaults](../bugs/nested-default-is-stored-unasked.md) and [rebuilt records](../bugs/rebuilt-record-loses-unknown-fields.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Spare ids live beside the cache file
 
-This holds. It replaces the spare ids in [a session's file](../work-that-lasts.md), and the tracing of where an edit got an id.
+This holds. It replaces the spare ids in [a session's file](work-that-lasts.md), and the tracing of where an edit got an id.
 
 ## The problem
 

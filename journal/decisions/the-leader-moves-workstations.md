@@ -77,7 +77,7 @@ Under heavy writes it does not stand in either. That guard is by reasoning: in `
 | Judging from the start | After a restart of three real nodes on overloaded cores, 644 of 1,000 workstations were moved among cold nodes |
 | [A leader that hands over when 5 ms late](a-leader-that-is-a-little-late.diff), not 20 | Worse than staying: reads' p99 went from 41 to 85 to 100. The old leader is avoided and the new one spared, which leaves four gateways of six. Staying was within twice the healthy p99 for reads and updates. The plan's was 117 to 183, against 76 to 83 |
 
-**Not built:** a race in the client, which pings two gateways side by side. A study's prototype cured the same case. But it needs a new client, each workstation decides alone, and [extra dials make overloaded nodes collapse](../a-stall-taken-for-a-queue.md).
+**Not built:** a race in the client, which pings two gateways side by side. A study's prototype cured the same case. But it needs a new client, each workstation decides alone, and [extra dials make overloaded nodes collapse](../bugs/a-stall-taken-for-a-queue.md).
 
 ## What is left
 

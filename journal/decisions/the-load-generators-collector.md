@@ -21,7 +21,7 @@ We saw the state for some seconds, and did not catch a run that stayed in it. Wh
 | option | |
 |---|---|
 | A larger heap, or a full collection after the filling | Not tried. Memory limits what one machine can offer, and the crash would stay |
-| ZGC | It gets no huge pages, which [slows cached reads](../client-cache.md) |
+| ZGC | It gets no huge pages, which [slows cached reads](client-cache.md) |
 | **Shenandoah with one generation (chosen)** | Every cycle frees all garbage, so there is no such state. Marking a worker's packed caches takes 0.15 s |
 
 Single runs of 20 to 22 s on four cores of a shared machine, with servers and worker together. The peers get the same options.

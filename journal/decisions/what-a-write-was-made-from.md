@@ -1,6 +1,6 @@
 # A write says what it was made from
 
-**This holds.** For plain puts and deletions it replaces [the rule of the last display](../unseen-versions.md). Keys, roots and `modify` keep that rule.
+**This holds.** For plain puts and deletions it replaces [the rule of the last display](unseen-versions.md). Keys, roots and `modify` keep that rule.
 
 ## The problem
 

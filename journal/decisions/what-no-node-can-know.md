@@ -23,7 +23,7 @@ Without (a), a third party's lease could stop a healthy database. Without (b), t
 **Not narrowed.** The promises: (a) after a crash on a sound disk, what was saved is readable offline; (b) a client can commit while its cache's disk takes no write.
 In run A the power fails at time t. In run B the disk stops taking writes at t, the client commits, by (b), and then the power fails. Both leave the same bytes, and the next run is offline and has nothing else. By (a) it shows the old state after A, and so after B.
 
-Giving up (b) [was built](../a-crash-hid-an-own-commit-offline.md#still-open-a-disk-that-takes-no-write-at-all), and lost the edits of a session in memory whenever the cache's disk died. Giving up (a) leaves nothing to read after each flat battery. A mark that is written before each *session* rather than each commit was considered again, and is (a) given up for all who edit.
+Giving up (b) [was built](../bugs/a-crash-hid-an-own-commit-offline.md#still-open-a-disk-that-takes-no-write-at-all), and lost the edits of a session in memory whenever the cache's disk died. Giving up (a) leaves nothing to read after each flat battery. A mark that is written before each *session* rather than each commit was considered again, and is (a) given up for all who edit.
 What is shown is one consistent older state, and a save validates what its edits read, so no work is lost.
 
 **What to do.** After a disk fault, connect once before you work offline. **Test:** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWrite...` is run B.

@@ -1,6 +1,6 @@
 # Who cannot know, refuses
 
-**This holds.** It replaces the last two sections of [revocations that never reached a log](../revocations-that-never-reached-a-log.md).
+**This holds.** It replaces the last two sections of [revocations that never reached a log](../bugs/revocations-that-never-reached-a-log.md).
 
 **Problem.** Three known issues let somebody in, each with a test that was expected to fail. A rehearsal that could not reach its original served a name that the original had revoked, and a cut-off node showed it the status. An original at cluster version 0.5 never told its rehearsals. And a node's key that named no database could retire a promoted one.
 The old argument said that a node which hears nothing must answer, since a rehearsal is for disasters. A model's study saw the gap: it must answer *the operator*, who can hold something that a revoked person cannot.

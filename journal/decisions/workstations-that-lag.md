@@ -1,6 +1,6 @@
 # Workstations that lag
 
-**This holds.** It extends [rounds for slow updates](../a-third-for-slow-updates.md) to workstations that do not know that they are slow.
+**This holds.** It extends [rounds for slow updates](a-third-for-slow-updates.md) to workstations that do not know that they are slow.
 
 ## The problem
 

@@ -66,7 +66,7 @@ A [throwaway switch](threads-switch.diff) moved every node's two gateways every 
 |---|---|---|---|---|---|
 | Both on the core's thread | 77, 77, 75 | 8.7 | 161, 164, 158, 148 | 17.4 | 22.5 |
 | The same, pinned to one core | 84, 80, 83, 86 | 8.7 | 159, 159, 164, 157 | 19.5 | 26.6 |
-| The same, with [paced entries](../rounds-of-the-log.md) at any rate | 79, 80, 83, 81 | 8.7 | | | |
+| The same, with [paced entries](rounds-of-the-log.md) at any rate | 79, 80, 83, 81 | 8.7 | | | |
 | One on a thread of its own | 108, 103, 103, 109 | 7.4 | 210, 216, 200 | 12.8 | 17.4 |
 | Together on a second thread | 105, 100, 101, 107 | 7.7 | 204, 204, 211, 199 | 11.3 | 14.3 |
 | Each on its own | 126, 118, 120, 127 | 6.7 | 225, 246, 233, 228 | 10.8 | 11.8 |
@@ -106,7 +106,7 @@ These ran on four cores of a shared machine, at 4,000 to 7,000 transactions a se
 
 | option | why not |
 |---|---|
-| io_uring | It [gained nothing](../server-cpu.md#the-pace-again-and-io_uring) before. Entering the kernel is about a tenth of a send. Syncs would only move to the kernel's threads, where the benchmark does not count them |
+| io_uring | It [gained nothing](server-cpu.md#the-pace-again-and-io_uring) before. Entering the kernel is about a tenth of a send. Syncs would only move to the kernel's threads, where the benchmark does not count them |
 | A third replica that syncs lazily | By arithmetic 3%, and a commit would wait for the slower of two given disks |
 | Writing the log's mark less often | About 1%, and damage to the last batches would pass for a crash |
 | Gateways that send commits just before the leader's next entry | By arithmetic 4% of `peak-b`. One that is late waits for a whole entry |

@@ -1,6 +1,6 @@
 # The promises that 0.7.0 adds or changes
 
-Model-listed from the manual and the changelog, by an independent model tester. It continues [the list of 0.5.0](../promises.md), and an id from there keeps its subject.
+Model-listed from the manual and the changelog, by an independent model tester. It continues [the list of 0.5.0](promises.md), and an id from there keeps its subject.
 Exceptions drop their suffix, as in `Conflict`. [The record](independent-test-of-the-record.md) says what was checked, and how.
 
 ## Editing

@@ -28,7 +28,7 @@ Simulated, 3,000 workstations at 40,000 a second, with network cards that can fi
 
 ## Why leadership moved
 
-[On 244 real nodes](../trials-of-size.md#all-the-bytes) it moved ten times in 28 minutes. An earlier study did not reproduce that: its runs took seconds, and its nodes reported no CPU use.
+[On 244 real nodes](trials-of-size.md#all-the-bytes) it moved ten times in 28 minutes. An earlier study did not reproduce that: its runs took seconds, and its nodes reported no CPU use.
 
 With 30 simulated nodes that report their CPU use, and quorum reads that fill the leader's thread, the leader changed 8 times in 300 s with no fault. With a heavier load it changed 14 times in 135 s. **The overloaded leader judged itself slow, and handed over.**
 

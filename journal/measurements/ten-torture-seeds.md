@@ -22,5 +22,5 @@ Nine passed, and one failed. No run lost a commit or gave a wrong answer, and no
 Two calls of one workstation gave up after their 4 s during `small-disks`. One had no answer from its gateway, and the other waited for a reservation.
 Both ended within a second of the full node's having room again. The nodes' logs show no election and no dropped link then, and the whole cluster paused for 0.6 s at most.
 
-**The cause is not known.** It resembles [the calls that time out on starved cores](../calls-that-timed-out-in-torture.md), which are a known issue, but no thread's waits were recorded. Running the seeds beside the test suite was a mistake, since it leaves that doubt.
+**The cause is not known.** It resembles [the calls that time out on starved cores](../decisions/calls-that-timed-out-in-torture.md), which are a known issue, but no thread's waits were recorded. Running the seeds beside the test suite was a mistake, since it leaves that doubt.
 Next, run ten new seeds on an idle machine, and try `small-disks` with a hot object as room returns.

@@ -29,7 +29,7 @@ Another model tester read these.
 | `FullLinksAndDisksTest.theDisksAreFullOfLargeWritesOnAnySeed` | An expected failure on 200 seeds became a test of 24 | Stricter, since it must pass. A fault of one seed in twelve would still slip past it one time in eight |
 | `SixServersTest` | It takes a seed, by default the old one | Unchanged |
 | `PageReadTest` | Two cases have a third of the index cache | As strict. Otherwise the smaller indexes would all fit |
-| `SumUndoTest`'s forgotten undo, and `ImportOfManyRoots` | Expected failures became tests of a clear refusal | **The demand is weaker:** both bugs are now stated limits, and neither is fixed. The new tests are exact, and check that nothing changes |
+| `SumUndoTest`'s forgotten undo, `ImportOfManyRoots`, and `WriteThrottleTest`'s large writes during a checkpoint of half a minute | Expected failures became tests of a clear refusal | **The demand is weaker:** these bugs are now stated limits, and none is fixed. The last was added to this list later, by the lead. The new tests are exact, and check that nothing changes |
 | `HistoryTest`'s undo that no transaction can hold | It succeeds in parts, where it was refused | As strict for the new behaviour. Its bound on fetched bytes is gone, and `SmallHeapTest` bounds the heap instead |
 | `ReplicaGuardsTest.refusesSnapshotsThatNeedAVersionWhichNoPeerStillHad` | Both peers now say that they lack the version | As strict, and truer to its name. A new case covers a silent second peer |
 | `HistoryTest.oneDeadNodeMakesNoCallFail`, in the simulation | It waits for the horizon to rise before it crashes the node | As strict. The test was wrong: the horizon may rise between `oldest()` and a read there. No assertion, limit or seed changed |

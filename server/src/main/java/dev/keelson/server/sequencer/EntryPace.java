@@ -3,7 +3,7 @@ package dev.keelson.server.sequencer;
 /**
  * Spaces out the log's entries. Each costs every node a packet, an fsync and a pass over the feed,
  * however few commits it holds. So commits gather once, at the leader, and every node then writes
- * the entry at once. See journal/rounds-of-the-log.md.
+ * the entry at once. See journal/measurements/rounds-of-the-log.md.
  */
 final class EntryPace {
   /** Many commits stretch the interval up to this, since the followers are then busy too. */

@@ -21,7 +21,7 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
 
   /**
    * Rising values, such as tags and times, have so many last leaves. It is a prime, so that steps
-   * of 10 or 16 reach them all. See journal/tables.md.
+   * of 10 or 16 reach them all. See journal/decisions/tables.md.
    */
   private static final int STRIPES = 131;
 

@@ -233,7 +233,7 @@ public class Attempt extends OnlineView {
 
   /**
    * Has a read-only attempt use the copies of hot objects and pulled pages that it finds. It will
-   * probably run again, but does not wait in its body. See journal/cpu-of-a-read.md.
+   * probably run again, but does not wait in its body. See journal/measurements/cpu-of-a-read.md.
    *
    * @param likelyHotObject the hot object whose copy the next attempt should find, or 0
    */

@@ -1,6 +1,6 @@
 package dev.keelson.audit.record;
 
-/** What is checked. journal/promises.md gives the promises behind each group. */
+/** What is checked. journal/measurements/promises.md gives the promises behind each group. */
 public enum Rule {
   ACKNOWLEDGED_IS_LOGGED(Group.DURABILITY),
   VALUE_WAS_COMMITTED(Group.DURABILITY),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The real nodes and clients under a likeness of {@code peak-b}, on six simulated servers whose
  * threads and network cards can fill. It has a fifth of Keelworks' 3,000 workstations, and each
  * event and byte costs five times as much. The costs were fitted to the collapse of six real
- * servers: see journal/simulated-collapse.md.
+ * servers: see journal/measurements/simulated-collapse.md.
  */
 public final class SixServers {
   private static final int SCALE = 5;

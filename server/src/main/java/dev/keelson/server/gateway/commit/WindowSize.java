@@ -22,7 +22,7 @@ final class WindowSize {
 
   /**
    * The least target unless threads lag. With more, commits doom one another. With less, batches
-   * are small. See journal/commit-window.md.
+   * are small. See journal/measurements/commit-window.md.
    */
   private static final long BATCHING_MICROS = 24_000;
 

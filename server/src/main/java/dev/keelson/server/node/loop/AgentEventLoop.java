@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Netty's promises, tasks and timers keep the event loop on which they were made. If that were a
  * thread's own, they would go on running there after a move, and two threads would share a socket's
  * queues and TLS engine. Invariant: all of a socket's work runs on its agent's thread, and none
- * while the agent moves. See journal/sockets-that-move.md.
+ * while the agent moves. See journal/decisions/sockets-that-move.md.
  */
 final class AgentEventLoop extends AbstractEventLoop implements IoEventLoop {
   private final AgentRunner agent;

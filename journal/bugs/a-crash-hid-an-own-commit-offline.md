@@ -1,0 +1,43 @@
+# A crash hid an own commit from the offline view
+
+**Found by** a model review of the code and the journal, by reading.
+
+**How it showed.** A client with a cache file commits, and its program dies before the next save. The next run, offline, shows the value from before the commit.
+The review thought that saves had to fail. A scripted simulation showed that their usual lag of 2 s is enough.
+
+**Cause.** Only a save told the file of the client's last commit.
+
+**Fix.** `OwnCommitNote` overwrites 24 bytes in `NAME.commit` before the application hears of a commit. The next run's views refuse anything older, until it has been online.
+A close that leaves the commit in the cache file deletes the note. The cache file itself was not used, since a commit would wait for a save or a compaction.
+
+**Cost.** One unsynced write for each commit of a client with a cache file, under the client's lock. It was not measured. After such a crash nothing is readable offline, where all was readable but old.
+
+**Left.** A power cut can lose the note. Syncing it would add a disk's flush to each commit, and was not tried. A client that cannot create the note warns and goes on.
+
+**Since then** the note is only a fallback for [a save at each commit](a-crash-left-nothing-readable-offline.md).
+
+**Test.** `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit` failed before the fix.
+
+## Still open: a disk that takes no write at all
+
+**No client can have all three of these.**
+
+1. An offline view never shows what an own commit has replaced.
+2. After a crash or a power cut on a sound disk, what was saved is readable offline.
+3. A client can commit while its cache's disk takes no write.
+
+Take two runs that are the same up to a moment t, at which the file has object X and all calls have returned. In run A the power fails at t. In run B the disk stops taking writes at t, the client commits a new X, which 3 allows, and then the power fails.
+Both leave the same bytes. The next run is offline, so those bytes and its clock are all that it has, and it can start at the same time in both. By 2 it shows the old X after A. So it shows it after B, against 1.
+The argument assumes that the client has no other storage. A second note on another disk only makes B need both disks, and a laptop has one.
+
+**Tried: giving up 3.** [The change](note-before-each-commit.diff) syncs a note of a commit's objects before sending it, and throws `UnavailableException` with nothing sent if the disk does not take that.
+It does close the gap: with the disk as it was when the commit left the client, the next run refused X. It is a sketch, in which a periodic save during the commit could still overtake the note.
+But a session in memory can then never be saved once the cache's disk has died. Its edits exist only in that connection, so they are lost for the sake of a cache. `editsInMemoryCanBeSavedThoughTheDiskTakesNoWrite` failed with it.
+That takes only the dead disk, where the bug also needs the disk to return for an offline run. And the bug loses nothing: the view is one consistent older state, and a save validates what its edits read. So the change was not kept.
+
+| not built | why |
+|---|---|
+| Giving up 2, by marking the file as untrusted while it is open | Every flat battery would leave a laptop with nothing to read |
+| Sending the commit, and throwing `InDoubtException` until the disk has it | The commit is made, the client's next read shows it, and the offline view hides it all the same |
+
+**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteLeaves...` is run B. It is now [part of the failure model](../decisions/what-no-node-can-know.md).
