@@ -2,7 +2,6 @@ package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No transfer is repeated or given up while its bytes arrive, and only who needs one waits. */
 class SlowLinksTest {
@@ -107,22 +105,30 @@ class SlowLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its staged writes expire, and are sent again",
-      withExceptions = UnavailableException.class)
   void aLargeObjectCommitsThoughAllLinksAreVerySlow() {
     checkCommitOverVerySlowLinks(1, 1_000_000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The slow links are taken for a missing majority",
-      withExceptions = UnavailableException.class)
   void manyObjectsCommitThoughAllLinksAreVerySlow() {
     checkCommitOverVerySlowLinks(20, 100_000);
   }
 
   /** The links carry 2.5 MB within the timeout. */
+  /** The first attempt counts on the earlier pace, and expires. */
+  @Test
+  void aLargeObjectCommitsThoughAllLinksHaveJustBecomeVerySlow() {
+    create(scene.connect(leader, Duration.ofSeconds(50)), 1, 1_000_000);
+    replies.clear();
+    Scene.User writer = scene.connect(leader, Duration.ofSeconds(50));
+    scene.cluster.machines().forEach(node -> narrowTo(node, 50_000));
+
+    create(writer, 1, 1_050_000);
+
+    assertThat(replies).last().isInstanceOf(Reply.Committed.class);
+    assertThat(replies.toString()).doesNotContain("majority");
+  }
+
   private void checkCommitOverVerySlowLinks(int objects, int bytes) {
     Scene.User writer = scene.connect(leader, Duration.ofSeconds(50));
     scene.cluster.machines().forEach(node -> narrowTo(node, 50_000));

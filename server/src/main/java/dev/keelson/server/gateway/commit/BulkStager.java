@@ -35,6 +35,9 @@ final class BulkStager {
   /** A node that keeps up may lack this much by chance when a majority has it all. */
   private static final long NEARLY_DONE_BYTES = 8 << 20;
 
+  /** For {@link #sealAheadBytes} of a node that has been sent nothing yet. */
+  private static final long FIRST_SEAL_AHEAD_BYTES = 256 << 10;
+
   /** Too few of a shard's replicas have answered since this time. */
   record Outage(int shard, long sinceMicros) {}
 
@@ -46,6 +49,8 @@ final class BulkStager {
     final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
     long creditBytes;
     long unansweredBytes;
+    long answeredBytes;
+    long firstSentMicros;
     long progressMicros = Long.MIN_VALUE;
     long grantedMicros;
     boolean asked;
@@ -67,6 +72,12 @@ final class BulkStager {
 
   /** By node, when it will count as silent unless it answers. Later commits need not wait again. */
   private final Map<Integer, Long> silentAfter = new HashMap<>();
+
+  /**
+   * By node, what it takes in a quarter of the life of staged writes, at its last pace. That life
+   * begins with the seal, so no more may be on its way ahead of that.
+   */
+  private final Map<Integer, Long> sealAheadBytes = new HashMap<>();
 
   BulkStager(AgentContext context, LedgerView feed, StagingTimeout patience) {
     this.patience = patience;
@@ -149,6 +160,13 @@ final class BulkStager {
               .anyMatch(target -> !target.leftOut && !isIdleFor(target, micros));
     }
 
+    /** Whether pieces are queued on a link that moves bytes. */
+    boolean isStillArriving() {
+      return targets.values().stream()
+          .anyMatch(
+              target -> target.unansweredBytes > 0 && context.linkNow(target.node) < context.now());
+    }
+
     /** Whether that node is sent no more, since its link broke. */
     boolean leavesOut(int node) {
       return targets.get(node) instanceof Target target && target.leftOut;
@@ -202,10 +220,24 @@ final class BulkStager {
           target.saysBackedUp = credit.backedUp();
         } else if (result instanceof PeerMessage.PieceResult piece) {
           target.unansweredBytes -= piece.weight();
+          target.answeredBytes += piece.weight();
           target.progressMicros = context.now();
+          notePace(target);
         }
         advance();
       }
+    }
+
+    private void notePace(Target target) {
+      long tookMillis = (context.now() - target.firstSentMicros) / 1000 + 1;
+      long bytes = target.answeredBytes * (GatewayLimits.STAGE_LIFE_MILLIS / 4) / tookMillis;
+      sealAheadBytes.put(target.node, Math.clamp(bytes, 1, GatewayLimits.BULK_STAGE_WINDOW_BYTES));
+    }
+
+    private boolean isReadyForSeal(Target target) {
+      return target.unsent.isEmpty()
+          && target.unansweredBytes
+              < sealAheadBytes.getOrDefault(target.node, FIRST_SEAL_AHEAD_BYTES);
     }
 
     private void advance() {
@@ -347,11 +379,7 @@ final class BulkStager {
           sendWithin(target, GatewayLimits.BULK_STAGE_WINDOW_BYTES);
         }
       }
-      if (expiryMillis == StagePiece.UNSEALED
-          && couldBeDurableOn(
-              each ->
-                  each.unsent.isEmpty()
-                      && each.unansweredBytes < GatewayLimits.BULK_STAGE_WINDOW_BYTES)) {
+      if (expiryMillis == StagePiece.UNSEALED && couldBeDurableOn(this::isReadyForSeal)) {
         expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
         parts.forEach(part -> part.passOverRestarts(feed.ledger().topology()));
         parts.forEach(part -> queue(part, StagePiece.seal(part.staged(), expiryMillis)));
@@ -363,6 +391,8 @@ final class BulkStager {
       while (target.unansweredBytes < windowBytes && target.unsent.poll() instanceof Unsent next) {
         if (target.unansweredBytes == 0) {
           target.progressMicros = context.now();
+          target.firstSentMicros =
+              target.answeredBytes == 0 ? context.now() : target.firstSentMicros;
         }
         target.unansweredBytes += next.weight;
         context.send(target.node, next.message);

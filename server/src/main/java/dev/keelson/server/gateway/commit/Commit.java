@@ -300,18 +300,27 @@ final class Commit {
         onAbandoned();
       }
     } else if (now >= deadlineMicros && !isOnlySlow(now)) {
-      String what =
-          parts.stream()
-              .filter(part -> !part.isDurable())
-              .map(part -> "Shard " + part.shard())
-              .findFirst()
-              .orElse("The sequencer");
-      giveUpForLackOfMajority(what);
+      giveUpOnDeadline();
     } else if (phase == Phase.STAGED) {
       ask();
     } else if (now >= resendMicros) {
       resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
       parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
+    }
+  }
+
+  private void giveUpOnDeadline() {
+    String what =
+        parts.stream()
+            .filter(part -> !part.isDurable())
+            .map(part -> "Shard " + part.shard())
+            .findFirst()
+            .orElse("The sequencer");
+    if (upload != null && upload.isStillArriving()) {
+      giveUp(
+          Reason.UNAVAILABLE, what + " did not get the writes in time, since its links are slow");
+    } else {
+      giveUpForLackOfMajority(what);
     }
   }
 
