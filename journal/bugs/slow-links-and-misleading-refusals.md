@@ -1,10 +1,10 @@
-# A commit over very slow links, and four small faults
+# A commit over very slow links, and six small faults
 
-**All are open.** Independent model testers found them, except the refusal of `import`, which was left over when [other commands were let into a full node](leaked-connections-shut-the-operator-out.md). Each has a test that is expected to fail.
+Independent model testers found most of them. All are fixed, except where it says so.
 
 ## A large commit over very slow links
 
-On real nodes, also of 0.6.0, 1 MB never committed over links of 50 kB/s, and the error blamed a missing majority. `SlowLinksTest` narrows all links between simulated nodes, with a timeout of 50 s:
+On real nodes, also of 0.6.0, 1 MB never committed over links of 50 kB/s, and the error blamed a missing majority. `SlowLinksTest` narrows all links between simulated nodes, with a timeout of 50 s. Before the fix:
 
 | link | commit | result | sent to one follower |
 |---|---|---|---|
@@ -13,16 +13,34 @@ On real nodes, also of 0.6.0, 1 MB never committed over links of 50 kB/s, and th
 | 50 kB/s | 1 × 1 MB | "The staged writes expired before they were ordered" | 3 MB |
 | 50 kB/s | 20 × 100 kB | "does not have a majority of its replicas" | 4 MB |
 
-Each refusal makes the client send everything again. The first suspect was the kernel's socket buffers, but the simulation fails without any. The cause is not proven. The limit lies near 1 MB in 20 s, which is `STAGE_LIFE_MILLIS`, so start at `Commit.isOnlySlow` and at how `BulkStager` sees progress.
+The first suspect was the kernel's socket buffers, but the simulation fails without any. Staged writes live for 20 s from their seal, and the gateway sent that as soon as under 2 MiB were on their way. At 50 kB/s those take 42 s.
+
+| option | verdict |
+|---|---|
+| Always seal after the last piece is acknowledged | Not built. One more round trip and fsync for every large commit |
+| A life that grows with the size | Not built. The writes of a dead gateway would hold their room for up to two minutes |
+| A second seal that extends the life | Not built. Replicas could then disagree on when the writes expire |
+| **Seal once what is on its way would arrive in 5 s, at that node's last pace** | Chosen. Both failing rows commit |
+
+With no pace known, 256 KiB may be ahead of the seal. So a gateway's first larger commit to a node waits one more round, which was not timed. If links turn slow after a quick commit, one attempt expires, and the refusal names the links.
+A first version of that message was used whenever the replicas were heard from, and so blamed links for disks that hung.
+
+## A path that drops only full-sized packets
+
+Pings are small, so each new connection looked sound, and `status` said healthy. A connection for large messages now counts as working only once 700 pings, sent in one write of about 10 KB, have been answered. A padded ping would be simpler, but 0.6.0 knows none.
+A failed try costs the connection, so there is one in ten seconds at most.
+
+The first version tried only after a connection had ended in silence. But a path can stick in one direction, and the sender then hears pings until the end. The burst also passed for a large message that was arriving, as did any empty read of a socket without TLS.
 
 ## The small faults
 
-| fault | cause, by reading | test |
+| fault | fix | test |
 |---|---|---|
-| A full node refuses an admin's `import` | `ImportCommand` connects as a workstation | `NodeBoundsTest` |
-| `status` calls a healthy rehearsal in doubt degraded or unavailable | It takes a withheld status for a fault | `RevocationWatchTest` |
-| `sessions` hides why running nodes refused | `AdminClient.anySessions` keeps only the last address's answer | `RevocationWatchTest` |
-| An edit that queries its own new table is `Unverified` after an import | `PortableQueries.export` looks for the table in the snapshot, which lacks it | `AlternativesTransferTest` |
+| A full node refused an admin's `import` | It and `discard-import` open an operator's session | `NodeBoundsTest` |
+| `status` called a healthy rehearsal in doubt degraded or unavailable | A withheld status that names a leader gives the state `unknown`, and exit code 4 | `RevocationWatchTest` |
+| `sessions` hid why running nodes refused | It gives every address's answer | `RevocationWatchTest` |
+| A renewal of the nodes in a folder cut off one whose folder had moved away | It asks the cluster for its nodes, and keeps old certificates valid if one is missing. **It is still open if no node answers.** A list in the folder would have passed the test and helped nobody, since the folders at risk are older than any such list | `RenewalTest` |
+| An edit that queries its own new table is `Unverified` after an import | See the [known issues](../../docs/known-issues.md) for its state | `AlternativesTransferTest` |
 
 ## Reported, and not bugs
 

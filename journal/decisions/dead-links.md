@@ -37,7 +37,7 @@ Silence is counted in the ticks at which this node was reading, so its own pause
 - The logic hears of a cut-off node after about 3 s, where epoll gave 2. Elections do not wait for that.
 - An idle pair of nodes has four connections, not two, and exchanges a ping and a pong every 1.25 s. A paused node gets a probe from each peer every 2 to 3 s.
 - A 0.6.0 node answers probes even while its core is stalled. So one whose core alone stalls for over 4 s is dialled afresh.
-- A path that passes pings and drops only full-sized packets is dialled afresh whenever a large message sticks, and looks healthy in between. `DeadLinksTest` has that as an expected failure.
+- A path that passes pings and drops only full-sized packets is dialled afresh whenever a large message sticks. It looked healthy in between, until [new connections were tried with a burst](../bugs/slow-links-and-misleading-refusals.md#a-path-that-drops-only-full-sized-packets).
 
 **Tests.** `DeadLinksTest`, through a relay whose own TCP acknowledges everything, `HealthTest` and `WebTest`.
 

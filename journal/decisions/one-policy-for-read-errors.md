@@ -33,10 +33,10 @@ The logic reads through `Host.readStore` and `readHistory`, which demand the res
 | Retry inside each read | A miss would wait up to a minute for what another replica has at once, and hold a thread |
 | Every error is damage at once, as in 0.5.0 | A storage path that fails over would stop all nodes that share it |
 | Store the minute on disk | Needless once no error ends the process |
-| Repair an index from peers | Not built. A lost index does not say which pages it had, so the whole extent would have to be copied and its run taken out of every snapshot. The node stops, names the file, and is refilled |
+| Repair an index from peers | Not built. A lost index does not say which pages it had, so the whole extent would have to be copied and its run taken out of every snapshot. The node names the file, and [refills itself](a-node-refills-itself.md) |
 
 A failed write, `stat` or listing of a folder halts the node, and the manual says so. After a failed sync the kernel may call lost pages clean, so only a start, which reads the disk again, knows what is there. `NodeTest` has a failed write and a folder that vanishes.
-A lost index or log stops the node for good, which is stated too. The remedy, an empty folder, is the copy from peers that a repair would have to make.
+A lost index or log at first stopped the node for good. It now [sets its files aside, and copies from its peers](a-node-refills-itself.md).
 
 ## Tests
 

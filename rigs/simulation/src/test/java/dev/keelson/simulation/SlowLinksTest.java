@@ -114,7 +114,6 @@ class SlowLinksTest {
     checkCommitOverVerySlowLinks(20, 100_000);
   }
 
-  /** The links carry 2.5 MB within the timeout. */
   /** The first attempt counts on the earlier pace, and expires. */
   @Test
   void aLargeObjectCommitsThoughAllLinksHaveJustBecomeVerySlow() {
@@ -129,6 +128,7 @@ class SlowLinksTest {
     assertThat(replies.toString()).doesNotContain("majority");
   }
 
+  /** The links carry 2.5 MB within the timeout. */
   private void checkCommitOverVerySlowLinks(int objects, int bytes) {
     Scene.User writer = scene.connect(leader, Duration.ofSeconds(50));
     scene.cluster.machines().forEach(node -> narrowTo(node, 50_000));
