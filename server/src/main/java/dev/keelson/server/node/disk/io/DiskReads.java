@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  *       another replica, a job tries again later, and a start waits: see {@link #outlast}.
  *   <li>A sector that has failed for a minute is <b>damage</b>, like a wrong checksum, and is
  *       thrown as an {@link UnusableFolderException}. Pages and history files are then fetched from
- *       a peer, and a manifest is written anew. For the log or an index the node stops, and
- *       is refilled from its peers if that is safe.
+ *       a peer, and a manifest is written anew. For the log or an index the node stops, and is
+ *       refilled from its peers if that is safe.
  * </ul>
  *
  * A file that cannot be opened for another reason, such as a lack of descriptors, is never damaged.
