@@ -34,7 +34,8 @@ import java.util.stream.IntStream;
 /**
  * Runs a leader's code before it is needed. Otherwise a node loads, links and interprets it just
  * when every transaction of the cluster waits for that. Three logs in memory elect a leader, whose
- * sequencer decides some commits. They share nothing with the node. See journal/decisions/quick-fail-over.md.
+ * sequencer decides some commits. They share nothing with the node. See
+ * journal/decisions/quick-fail-over.md.
  */
 public final class WarmUp {
   private static final int NODES = 3;

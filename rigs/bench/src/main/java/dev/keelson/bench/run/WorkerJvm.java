@@ -76,7 +76,8 @@ final class WorkerJvm {
 
   /**
    * Dozens of workstations decode records in one heap. Shenandoah would collect for them on one
-   * thread, fall behind, and put whoever allocates to sleep. See journal/decisions/the-tail-of-tool.md.
+   * thread, fall behind, and put whoever allocates to sleep. See
+   * journal/decisions/the-tail-of-tool.md.
    */
   private static List<String> forRecords(int cores) {
     return hasOption("ShenandoahGCMode")

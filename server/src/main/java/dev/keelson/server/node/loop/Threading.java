@@ -8,7 +8,8 @@ public enum Threading {
   ADAPTIVE,
   /**
    * Every agent runs on one thread. That saves up to a fifth of the CPU under a load that would
-   * spread them, but caps a node at one core, so it is only for measuring. See journal/decisions/agents.md.
+   * spread them, but caps a node at one core, so it is only for measuring. See
+   * journal/decisions/agents.md.
    */
   SHARED,
   /**
