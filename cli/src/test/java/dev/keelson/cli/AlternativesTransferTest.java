@@ -447,9 +447,6 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The export cannot check a query of a table that its snapshot lacks",
-      withExceptions = AssertionError.class)
   void anEditThatQueriesItsOwnNewTableGainsNoClashByAnImport() throws IOException {
     KeyIndex<Pipe, Integer> byBore = KeyIndex.of(Pipe.class, "bore", Integer.class);
     Cluster original = cluster(1);

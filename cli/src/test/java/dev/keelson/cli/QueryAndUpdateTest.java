@@ -78,6 +78,7 @@ class QueryAndUpdateTest {
   @Test
   void aQuestionThatCannotBeAnsweredSaysWhatWould() {
     query("--key", "count=1").failsWith("index on tag");
+    assertThat(query("--key", "tag=007", "--key", "tag=rib").err()).contains("one value");
     query("--key", "kg=heavy").failsWith("a number");
     query("--select", "weight").failsWith("[tag, kg");
     keelson("query", "hull", cluster).failsWith("parts");
@@ -124,6 +125,7 @@ class QueryAndUpdateTest {
         "12.0,1|12.0,1.5|whole numbers",
         "12.0,1|\"1,250\",1|thousands",
         "12.0,1|12. Mai,1|plain number",
+        "12.0,1|2.23457E+11,1|apostrophe",
         "12.0,1|12.0|fewer cells",
         "12.0,1|12.0,1,9|no heading",
         "rib|007|007",
@@ -171,6 +173,34 @@ class QueryAndUpdateTest {
     update(file, "--apply").succeeds();
     assertThat(saved().getFirst().kg).isEqualTo(13);
     assertThat(saved().getLast().count).isEqualTo(8);
+  }
+
+  @Test
+  void theDryRunNamesTheValuesThatNoRowShowsToFit() throws IOException {
+    enum Status {
+      DRAFT,
+      APPROVED
+    }
+    record Valve(Status status, byte turns) {}
+    Table<Valve> valves = db.update(tx -> tx.createTable(Valve.class));
+    db.write(
+        tx -> {
+          valves.create(tx, new Valve(Status.DRAFT, (byte) 1));
+          valves.create(tx, new Valve(Status.DRAFT, (byte) 2));
+          valves.create(tx, new Valve(Status.APPROVED, (byte) 3));
+        });
+    Path file = folder.resolve("valves.csv");
+    keelson("query", valves.id(), "--csv", file, cluster).succeeds();
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("DRAFT\",1", "APPROVED\",100")
+            .replace("DRAFT\",2", "APROVED\",200"));
+
+    assertThat(update(file).succeeds().lines().filter(line -> line.startsWith("Check")))
+        .satisfiesExactly(
+            line -> assertThat(line).endsWith("status, which no row had: \"APROVED\""),
+            line -> assertThat(line).endsWith("turns, which no row had: 200"));
   }
 
   @Test

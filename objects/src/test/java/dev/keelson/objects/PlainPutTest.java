@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plain put clashes if a colleague has changed the object since the session first showed it. */
 class PlainPutTest {
@@ -172,15 +171,49 @@ class PlainPutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells which saves came after a former edit",
-      withExceptions = ConflictException.class)
   void theValueInASavedEditCausesNoClashWithoutAColleague() {
     widen();
     Edit widening = session.edits().getFirst();
     session.save();
     put(session.valueIn(widening, pipe).orElseThrow().withName("riser"));
     assertThat(saved()).isEqualTo(new Pipe("riser", 80, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aFormerEditsValueClashesJustIfAColleagueCameAmongTheLaterSaves(
+      boolean isSaved, boolean hasColleague) {
+    widen();
+    Edit widening = session.edits().getFirst();
+    if (isSaved) {
+      session.save();
+    } else {
+      session.discard(widening);
+    }
+    for (int bore = 1; bore <= 3; bore++) {
+      if (hasColleague && bore == 2) {
+        colleagueLengthens();
+      }
+      int next = bore;
+      session.write("bore", tx -> tx.modify(pipe, old -> old.withBore(next)));
+      session.save();
+    }
+    put(session.valueIn(widening, pipe).orElseThrow().withName("riser"));
+    if (hasColleague) {
+      assertSaveClashes();
+    } else {
+      assertThat(saved()).isEqualTo(new Pipe("riser", 80, 1));
+    }
+  }
+
+  @Test
+  void theValueInAnotherSessionsEditIsOfUnknownAge() {
+    widen();
+    Edit widening = session.edits().getFirst();
+    session.save();
+    session = ann.edit();
+    put(session.valueIn(widening, pipe).orElseThrow().withName("riser"));
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 
   @Test

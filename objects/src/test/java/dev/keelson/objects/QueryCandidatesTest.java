@@ -280,13 +280,28 @@ class QueryCandidatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aFewLargeNewCandidatesLeaveTheQueryReadableOffline(int count) {
+    queryOfflineAfterAddingLarge(count);
+  }
+
   @Test
   @ExpectedToFail(withExceptions = UnavailableException.class)
-  void aLargeNewCandidateLeavesTheQueryReadableOffline() {
+  void manyLargeNewCandidatesLeaveTheQueryReadableOffline() {
+    queryOfflineAfterAddingLarge(30);
+  }
+
+  private void queryOfflineAfterAddingLarge(int count) {
     try (Keelson laptop = withCacheFile()) {
       assertThat(laptop.<Long>read(view -> count(view, Query.ROUNDED_KEY))).isZero();
       var large = new Meshed(OUTSIDE.x, OUTSIDE.box, List.of(), Blob.of(new byte[100_000]));
-      db.write(tx -> pipes.add(tx, tx.createApart(large).as(Pipe.class)));
+      db.write(
+          tx -> {
+            for (int i = 0; i < count; i++) {
+              pipes.add(tx, tx.createApart(large).as(Pipe.class));
+            }
+          });
       laptop.write(tx -> tx.create(new Count(0)));
       assertThat(count(laptop.offline(), Query.ROUNDED_KEY)).isZero();
     }

@@ -79,7 +79,10 @@ record Cell(String saved, char decimalSign) {
       throw new MisfitException(
           "it must be a plain number. The spreadsheet may have formatted it, or taken it for a date");
     }
-    if (AMBIGUOUS.matcher(text).matches() && text.indexOf(decimalSign) < 0) {
+    if (saved.matches("[^']*[eE].*")) {
+      throw new MisfitException(
+          "a spreadsheet rounds a number that it shows with an exponent. Type an apostrophe before it");
+    } else if (AMBIGUOUS.matcher(text).matches() && text.indexOf(decimalSign) < 0) {
       throw new MisfitException(
           "its sign may separate thousands. Leave that out, or write a fourth decimal");
     } else if (!model.isIntegralNumber()) {

@@ -17,8 +17,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -44,6 +47,10 @@ public final class SheetChanges {
   /** Likewise what stands for an empty cell: null, or an empty text. */
   private final Map<Field, Set<JsonNode>> blanks = new HashMap<>();
 
+  /** The texts and whole numbers that the classes are thus known to accept. */
+  private final Map<Field, Set<String>> tried = new HashMap<>();
+
+  private final Map<String, SequencedSet<JsonNode>> untried = new LinkedHashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
 
@@ -70,6 +77,14 @@ public final class SheetChanges {
 
   public List<Change> changes() {
     return changes;
+  }
+
+  /**
+   * By column, the new values that its class may not accept: texts and whole numbers that no object
+   * of the type in the file has, apart from those that fit a byte.
+   */
+  public Map<String, SequencedSet<JsonNode>> untriedValues() {
+    return untried;
   }
 
   /** Why rows cannot be stored. If there is any, nothing may be. */
@@ -135,6 +150,9 @@ public final class SheetChanges {
       if (!isEmpty(given)) {
         models.putIfAbsent(field, given);
       }
+      if (mayNotFit(given)) {
+        tried.computeIfAbsent(field, _ -> new HashSet<>()).add(given.asText());
+      }
       if (given.isNull() || "".equals(given.textValue())) {
         blanks.computeIfAbsent(field, _ -> new HashSet<>()).add(given);
       }
@@ -157,6 +175,10 @@ public final class SheetChanges {
           throw new Cell.MisfitException("the object lacks the record that would hold it");
         }
         changes.add(new Change(row.line.number(), row.line.id(), column.name(), from, to));
+        if (mayNotFit(to)
+            && !tried.getOrDefault(new Field(row.value.type(), i), Set.of()).contains(to.asText())) {
+          untried.computeIfAbsent(column.name(), _ -> new LinkedHashSet<>()).add(to);
+        }
       } catch (Cell.MisfitException e) {
         refusals.add(
             "Row %d, %s: \"%.80s\" cannot be stored, since %s."
@@ -188,6 +210,11 @@ public final class SheetChanges {
 
   private Cell cell(Sheet.Line line, int column) {
     return new Cell(line.cells().get(column), sheet.decimalSign());
+  }
+
+  private static boolean mayNotFit(JsonNode value) {
+    return value.isTextual()
+        || (value.isIntegralNumber() && value.longValue() != (byte) value.longValue());
   }
 
   private static boolean isEmpty(JsonNode value) {

@@ -33,8 +33,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Lists a table's members. */
 @Command(
@@ -102,6 +104,7 @@ public final class QueryCommand extends Subcommand {
   private boolean hasDecimalComma;
 
   @Mixin private ConnectionOptions connection;
+  @Spec private CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -112,6 +115,8 @@ public final class QueryCommand extends Subcommand {
       throw misuse("Search by one of a key, a range and a box");
     } else if (json && csv != null) {
       throw misuse("Give either --json or --csv");
+    } else if (repeatsAField()) {
+      throw misuse("Give one value for each field");
     } else if (limit < 0) {
       throw misuse("--limit must be 0 or more");
     }
@@ -139,6 +144,13 @@ public final class QueryCommand extends Subcommand {
       }
     }
     return 0;
+  }
+
+  /** The later value has then silently replaced the earlier one. */
+  private boolean repeatsAField() {
+    return Stream.of("--key", "--from", "--to")
+        .map(command::findOption)
+        .anyMatch(option -> option.originalStringValues().size() > option.<Map<?, ?>>getValue().size());
   }
 
   private Stream<Ref<Document>> search(TableSearch table) {

@@ -2,6 +2,7 @@ package dev.keelson.cli.commands.data;
 
 import static dev.keelson.cli.console.Printable.printable;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -16,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +34,8 @@ import picocli.CommandLine.Parameters;
         It lists the changes, and stores them only with --apply: all in one commit, or none.
         A row that you edited is refused if its object has changed since the query.""")
 public final class UpdateCommand extends Subcommand {
+  private static final int SHOWN_VALUES = 10;
+
   @Parameters(paramLabel = "FILE", description = "The file, saved as CSV in UTF-8.")
   private Path file;
 
@@ -46,6 +51,7 @@ public final class UpdateCommand extends Subcommand {
       UnfinishedRestore.refuse(db.raw());
       SheetChanges edits = new SheetChanges(db, sheet);
       edits.changes().forEach(this::print);
+      edits.untriedValues().forEach(this::printUntried);
       List<String> refusals = new ArrayList<>();
       long commit =
           DryRun.allowedIn(
@@ -74,6 +80,21 @@ public final class UpdateCommand extends Subcommand {
       }
     }
     return 0;
+  }
+
+  private void printUntried(String column, SequencedSet<JsonNode> values) {
+    String some =
+        values.stream().limit(SHOWN_VALUES).map(LineWriter::json).map("%.40s"::formatted).collect(Collectors.joining(", "));
+    out()
+        .println(
+            printable(
+                "Check that your programs accept these values of %s, which no row had: %s%s"
+                    .formatted(
+                        column,
+                        some,
+                        values.size() > SHOWN_VALUES
+                            ? " and %d more".formatted(values.size() - SHOWN_VALUES)
+                            : "")));
   }
 
   private void print(SheetChanges.Change change) {

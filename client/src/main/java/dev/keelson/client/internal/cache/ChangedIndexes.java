@@ -251,6 +251,18 @@ public final class ChangedIndexes {
     return members;
   }
 
+  /** Of these, those that no changed leaf had before. */
+  public List<Long> newAmong(List<Long> members, long number) {
+    Set<Long> earlier = new HashSet<>();
+    toCompareWith(number).forEach(before -> earlier.addAll(before.children));
+    return members.stream().filter(id -> !earlier.contains(id)).toList();
+  }
+
+  /** Whether an object of any size would push nothing out. */
+  public boolean hasRoomForAnyValue() {
+    return cache.store.savedPageFits(awaitedBytes + Limits.OBJECT_BYTES);
+  }
+
   /** Also true of such a branch if it has none of its children left, which does no harm. */
   private boolean wasCandidateLeaf(Before before, Copy now) {
     return candidates.contains(before.id)

@@ -245,7 +245,7 @@ final class Displays {
         (id, version) -> state.shownVersions.putGiven(id, version, edit.objects.snapshot()));
   }
 
-  /** Notes the value that an edit gave an object. That of a former edit may be of any age. */
+  /** Notes the value that an edit gave an object. */
   void countAsShown(RecordedEdit edit, long id) {
     SaveAttempt since = state.lastSave;
     EditLog log = state.log;
@@ -253,8 +253,10 @@ final class Displays {
     while (each != null && each.edit() > edit.serial) {
       each = each.previous();
     }
-    var sources = each == null ? new UnsavedObjects.Sources(0, 0) : each.sources();
-    new DirectNotes(state, since).onUnsaved(id, sources);
+    synchronized (state.shownVersions) { // So that no rebase comes between.
+      var sources = each == null ? state.shownVersions.sourcesOfFormer(edit, id) : each.sources();
+      new DirectNotes(state, since).onUnsaved(id, sources);
+    }
   }
 
   View offline() {

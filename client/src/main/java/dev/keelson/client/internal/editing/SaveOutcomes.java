@@ -29,6 +29,7 @@ final class SaveOutcomes {
   synchronized void onSaved(SaveAttempt save, long number) {
     if (save.isUndecided()) {
       EditLog saved = state.log;
+      state.shownVersions.date(saved);
       state.log = new EditLog(saved.cache);
       save.state = new SaveAttempt.Committed(number);
       state.shownVersions.onSaved(save, number, saved.objects::isUnasked);

@@ -172,6 +172,7 @@ final class SessionRebase {
 
   /** An object that was shown counts as changed since, unless a read of that version is current. */
   void rebaseDisplay(EditLog next) {
+    state.shownVersions.date(old);
     Step.Versions shown = state.shownVersions.takeChanges(true);
     Map<Long, Long> current = new HashMap<>();
     for (RecordedEdit edit : next.edits()) {

@@ -87,6 +87,7 @@ final class SessionState {
   /** Takes another log and stores it, or else throws and changes nothing. */
   void replace(EditLog next, PageMasks gone) {
     keeper.onReplacing(next, gone);
+    shownVersions.date(log);
     abandoned.without(gone).forEach(abandoned::remove); // A redo has used their keys again.
     abandoned.addAll(gone);
     log = next;

@@ -33,6 +33,9 @@ final class Refill {
   private static final int CALL_KIB = 256;
   private static final int LEAST_GUESS_KIB = 64;
 
+  /** The picture waits for each, and the query may not even read it. */
+  private static final int MOST_LARGE_MEMBERS = 8;
+
   final Cache cache;
   final long number;
 
@@ -43,6 +46,7 @@ final class Refill {
 
   private final PageMasks askedNodes = new PageMasks();
   private final PageMasks askedValues = new PageMasks();
+  private final PageMasks askedAlone = new PageMasks();
 
   private Step step = Step.VERSIONS;
   private boolean wasRefused;
@@ -150,12 +154,13 @@ final class Refill {
 
   /**
    * Asks once for each member's version and once for its value, and tells whether any has become
-   * wanted. A large value does not come that way, and the picture does not wait for it.
+   * wanted. A large value does not come that way. Only a few new members' are fetched after that.
    */
   private boolean planMembers(Set<Long> members, List<Ask> missQueries) {
     boolean wantsMore = false;
     PageMasks versions = new PageMasks();
     PageMasks values = new PageMasks();
+    List<Long> large = new ArrayList<>();
     for (long id : members) {
       Copy copy = cache.find(id, number);
       if (copy == null && !askedNodes.contains(id)) {
@@ -164,8 +169,11 @@ final class Refill {
         wantsMore |= cache.picture.needNode(id);
       } else if (copy != null && !askedValues.contains(id)) {
         values.add(id);
+      } else if (copy != null && !askedAlone.contains(id)) {
+        large.add(id);
       }
     }
+    planOneLargeMember(large, missQueries);
     askedNodes.addAll(versions);
     askedValues.addAll(values);
     for (int i = 0; i < versions.pageCount(); i++) {
@@ -179,6 +187,22 @@ final class Refill {
       }
     }
     return wantsMore;
+  }
+
+  /** A version does not tell its size, so each comes by itself while the largest would fit. */
+  private void planOneLargeMember(List<Long> large, List<Ask> missQueries) {
+    if (large.isEmpty()
+        || askedAlone.size() >= MOST_LARGE_MEMBERS
+        || !cache.picture.indexes.hasRoomForAnyValue()) {
+      return;
+    }
+    for (long id : cache.picture.indexes.newAmong(large, number)) {
+      if (cache.page(Ids.page(id)) instanceof Page page) {
+        askedAlone.add(id);
+        MissQueries.addEachValue(page, Ids.bit(id), number, missQueries);
+        return;
+      }
+    }
   }
 
   /** The page may have been evicted since the step was planned, or fetched by a transaction. */

@@ -6,8 +6,10 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.ObjectSet;
@@ -59,7 +61,13 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
               return id ^ 1;
             });
     List<Step.Edit> edits = new ArrayList<>();
+    PageMasks created = new PageMasks();
     for (EditRevision edit : Rebase.onto(snapshot, loaded)) {
+      created.addAll(edit.created);
+      // No colleague can have changed a table that only the edits have.
+      edit.indexes
+          .keySet()
+          .removeIf(index -> index.type().equals(IndexId.TABLE) && created.contains(index.root()));
       if (edit.writes.values().stream().anyMatch(each -> !isPortable(each.write(), snapshot))) {
         throw new NotPortableException(
             edit, "replaces a table's definition or a bucket of roots as bytes");

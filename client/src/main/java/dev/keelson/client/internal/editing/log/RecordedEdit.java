@@ -94,6 +94,12 @@ public final class RecordedEdit implements Edit {
    */
   public ObjectSet putsFromOwnReads = ObjectSet.EMPTY;
 
+  /** For each write, what its value was made from. Is set when it first joins a log. */
+  volatile UnsavedObjects.Sources @Nullable [] sources;
+
+  /** See {@link ShownVersions#date}. */
+  volatile @Nullable Object history;
+
   /** Whether a copy of its file has been found to have saved it. */
   volatile boolean isSavedByCopy;
 

@@ -57,6 +57,7 @@ public final class ShownVersions {
   /** The latest version of each object that has been shown in several. */
   private final Map<Long, Long> later = new HashMap<>();
 
+  private OwnSaves ownSaves = new OwnSaves();
   private long bytes;
   private long newest;
   private boolean hasForgotten;
@@ -213,6 +214,7 @@ public final class ShownVersions {
    * was neither shown nor asked about.
    */
   public synchronized void onSaved(SaveAttempt save, long commit, LongPredicate isUnasked) {
+    ownSaves.add(save.replaced, commit);
     for (int i = 0; i < save.replaced.ids().length; i++) {
       long id = save.replaced.ids()[i];
       long replaced = save.replaced.versions()[i];
@@ -220,6 +222,32 @@ public final class ShownVersions {
         onSaved(id, replaced, commit);
       }
     }
+  }
+
+  /**
+   * Notes that the numbers in these edits are of the same history as this table's. Call it before
+   * they leave the session, and before the table is cleared.
+   */
+  public synchronized void date(EditLog log) {
+    for (RecordedEdit edit : log.edits()) {
+      if (edit.history == null) {
+        edit.history = ownSaves.history;
+      }
+    }
+  }
+
+  /**
+   * The versions that the value of a saved or discarded edit counts as. They are 0 for an edit of
+   * another session or history.
+   */
+  public synchronized UnsavedObjects.Sources sourcesOfFormer(RecordedEdit edit, long id) {
+    UnsavedObjects.Sources[] all = edit.sources;
+    if (all == null || !ownSaves.history.equals(edit.history)) {
+      return new UnsavedObjects.Sources(0, 0);
+    }
+    UnsavedObjects.Sources then = all[RecordedEdit.indexOf(edit.objects.writes(), id)];
+    return new UnsavedObjects.Sources(
+        ownSaves.countsAsShown(id, then.oldest()), ownSaves.countsAsShown(id, then.newest()));
   }
 
   /** The session's own work has made a version of an object, in place of another. */
@@ -283,6 +311,7 @@ public final class ShownVersions {
   public synchronized void clear() {
     pages.clear();
     later.clear();
+    ownSaves = new OwnSaves();
     bytes = 0;
     newest = 0;
     hasForgotten = false;

@@ -135,6 +135,10 @@ public final class UnsavedObjects {
               sources,
               isUnasked,
               previous));
+      ownSources[i] = sources;
+    }
+    if (edit.sources == null) {
+      edit.sources = ownSources;
     }
   }
 
