@@ -22,6 +22,9 @@ final class Frames {
   /** Enough of a frame to tell which call it is. */
   private static final int HEAD_BYTES = 10;
 
+  /** A ping has less. */
+  private static final int TINY_BYTES = 32;
+
   private final byte[] scratch;
   private final Sink sink;
   private int lengthBytes;
@@ -38,6 +41,11 @@ final class Frames {
 
   boolean isInFrame() {
     return lengthBytes > 0;
+  }
+
+  /** Whether the input has stopped within a frame that is tiny, or may yet prove so. */
+  boolean isInTinyFrame() {
+    return isInFrame() && (lengthBytes < Integer.BYTES || length <= TINY_BYTES);
   }
 
   /** Consumes all of the input, or throws {@link MalformedException}. */
