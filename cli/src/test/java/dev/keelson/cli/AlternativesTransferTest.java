@@ -52,7 +52,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {

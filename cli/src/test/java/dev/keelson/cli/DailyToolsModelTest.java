@@ -183,9 +183,7 @@ class DailyToolsModelTest {
     Span span = someSpan();
     expect(at, part -> part.kg == kg, "--key", "kg=" + kg);
     expect(
-        at,
-        part -> part.kg >= kg && part.kg < kg + 50,
-        "--from=kg=" + kg, "--to=kg=" + (kg + 50));
+        at, part -> part.kg >= kg && part.kg < kg + 50, "--from=kg=" + kg, "--to=kg=" + (kg + 50));
     expect(
         at,
         part -> part.span.from <= span.to && span.from <= part.span.to,
@@ -205,7 +203,8 @@ class DailyToolsModelTest {
   }
 
   private String runQuery(List<?> search, String... options) {
-    return keelson("query", table.id(), "--select=kg,note", search, List.of(options), cluster).succeeds();
+    return keelson("query", table.id(), "--select=kg,note", search, List.of(options), cluster)
+        .succeeds();
   }
 
   private void writeSheet() throws IOException {

@@ -176,7 +176,9 @@ public final class SheetChanges {
         }
         changes.add(new Change(row.line.number(), row.line.id(), column.name(), from, to));
         if (mayNotFit(to)
-            && !tried.getOrDefault(new Field(row.value.type(), i), Set.of()).contains(to.asText())) {
+            && !tried
+                .getOrDefault(new Field(row.value.type(), i), Set.of())
+                .contains(to.asText())) {
           untried.computeIfAbsent(column.name(), _ -> new LinkedHashSet<>()).add(to);
         }
       } catch (Cell.MisfitException e) {

@@ -150,7 +150,8 @@ public final class QueryCommand extends Subcommand {
   private boolean repeatsAField() {
     return Stream.of("--key", "--from", "--to")
         .map(command::findOption)
-        .anyMatch(option -> option.originalStringValues().size() > option.<Map<?, ?>>getValue().size());
+        .anyMatch(
+            option -> option.originalStringValues().size() > option.<Map<?, ?>>getValue().size());
   }
 
   private Stream<Ref<Document>> search(TableSearch table) {

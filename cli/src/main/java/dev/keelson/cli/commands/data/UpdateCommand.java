@@ -84,7 +84,11 @@ public final class UpdateCommand extends Subcommand {
 
   private void printUntried(String column, SequencedSet<JsonNode> values) {
     String some =
-        values.stream().limit(SHOWN_VALUES).map(LineWriter::json).map("%.40s"::formatted).collect(Collectors.joining(", "));
+        values.stream()
+            .limit(SHOWN_VALUES)
+            .map(LineWriter::json)
+            .map("%.40s"::formatted)
+            .collect(Collectors.joining(", "));
     out()
         .println(
             printable(

@@ -4,9 +4,9 @@ import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.IndexId;
