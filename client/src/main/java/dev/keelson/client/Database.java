@@ -45,6 +45,9 @@ public interface Database extends AutoCloseable {
    * <p>The client works through a node chosen at random, and dials others while that one does not
    * answer. If most nodes deny it access, it tries again after up to 30 s, or at its next call. A
    * cluster with TLS does not answer a client without credentials.
+   *
+   * <p>If several databases answer, as after a restore, it takes that of its cache file, or the one
+   * at a majority of the addresses. With neither, it connects only if just one answers.
    */
   static Database connect(ClientOptions options) {
     return Client.connect(options);

@@ -19,7 +19,10 @@ import picocli.CommandLine.Parameters;
 
         Mirrors follow the cluster from afar, and no commit waits for them. Give the second site
         at least three nodes, with as much disk as the main site. `drain-node` removes one, and
-        draining all of them removes the site.""")
+        draining all of them removes the site.
+
+        If the site's disks are full, give them room. Or add mirrors and drain the full ones, one
+        at a time, since a full mirror is dropped at once.""")
 public final class AddMirrorCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

@@ -226,7 +226,12 @@ public final class CredentialsCommand {
       footer =
           """
 
-          A client's sessions end at once, and its locks within 10 seconds.
+          A client's sessions end at once, and its locks within 10 seconds. Only a
+          workstation's key can be revoked alone. If `credentials list` lacks it and you have no
+          copy of its cert.pem, revoke the name and issue a new one.
+
+          A rehearsal asks its original for revoked names every 2 seconds, and its promotion
+          revokes them. Revoke the rehearsal's own credentials with --rehearsal.
 
           The name is also revoked in the database's rehearsals and in clusters that await a
           restore, at the addresses that the folder has from `init --authority-from`. The command

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
         """
 
         A silent client may only be suspended, so its snapshots are kept for 90 days, not
-        counting outages. After five minutes of silence, a disk that is short of room drops
-        them before it drops history.""")
+        counting outages. A full disk drops all other history first, then the snapshots of
+        clients that have been silent for five minutes, and last the other snapshots.""")
 public final class PinsCommand extends Subcommand {
   @Option(
       names = "--drop",

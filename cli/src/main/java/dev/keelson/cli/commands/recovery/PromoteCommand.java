@@ -44,6 +44,11 @@ import picocli.CommandLine.Option;
         name, or hangs. Stop it for good, and it counts as out of reach. No option passes over a
         node that the others still hear.
 
+        Giving up another promoted restore that is out of reach takes both --unreached-are-gone
+        and --abandon-later-commits, and is refused if it was restored from this rehearsal. If
+        two restores were each declared gone for the other, the later promotion wins. If those
+        promotions overlapped, both may be retired.
+
         It refuses while another restore is being promoted. If that promotion was interrupted,
         finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
         it finds the original running.

@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
         """
 
         If it is interrupted, run it again. The result is a rehearsal until it is promoted.
+        An unfinished restore serves only an admin's --rehearsal commands, and refuses `export`
+        and `backup`.
 
         Names that the backup or --folder lists as revoked stay out, so give the original's
         folder. The command refuses if its admin or one of the new nodes is on that list.
