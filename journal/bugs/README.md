@@ -18,7 +18,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Leaked connections shut the operator out](leaked-connections-shut-the-operator-out.md)
 - [More ways past a display](more-ways-past-a-display.md)
 - [Moves misjudged the size of a copy](moves-misjudged-the-size-of-a-copy.md)
-- [A commit over very slow links, and four small faults](slow-links-and-misleading-refusals.md)
+- [A commit over very slow links, and six small faults](slow-links-and-misleading-refusals.md)
 - [Small faults of the set-up, the archives and the object page](small-faults-of-set-up-and-pages.md)
 - [Three small faults of the codec](small-faults-of-the-codec.md)
 - [`status` blamed a node for its own slow start](status-blamed-a-node-for-its-own-start.md)

@@ -8,6 +8,7 @@ Each begins by saying whether it still holds. A `.diff` beside one is a design t
 - [A client in a program that runs short of threads, files or heap](a-client-in-a-short-program.md)
 - [A client keeps its place at a busy node](a-client-keeps-its-place.md)
 - [A late leader hands over](a-late-leader-hands-over.md)
+- [A node with a damaged log or index refills itself](a-node-refills-itself.md)
 - [A packed index, and no more merging](a-packed-index.md)
 - [A large cluster serves from a few nodes](a-roster-of-gateways.md)
 - [A second site](a-second-site.md)

@@ -1,6 +1,6 @@
 # The figures before 0.5.0
 
-This was the manual's page on performance until it was cut to [one commit](../docs/figures-of-0.5.0.md). "This release" means a build of 0.5.0 from before its last changes.
+This was the manual's page on performance until it was cut to [one commit](figures-of-0.5.0.md). "This release" means a build of 0.5.0 from before its last changes.
 
 Per server core, Keelson commits 2.6 times as many transactions as PostgreSQL 18 does at saturation on `peak-a`, and 4.7 times as many on `peak-b`. The goals of 4 and 10 times are **missed**.
 Those ratios are from `a08a475`. Only [the first section](#against-040) and [the trials of size](#size) are of this release: every other figure, also where it names no commit, is from 0.3.0 or earlier.
