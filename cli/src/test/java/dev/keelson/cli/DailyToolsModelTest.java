@@ -198,7 +198,9 @@ class DailyToolsModelTest {
                 ref ->
                     "{\"id\":%d,\"value\":{\"kg\":%d,\"note\":\"%s\"}}"
                         .formatted(ref.id(), at.parts.get(ref).kg, at.parts.get(ref).note));
-    assertThat(runQuery(List.of(search), "--json", "--at=" + at.commit).lines())
+    String[] options =
+        at.equals(states.getLast()) ? new String[] {"--json"} : new String[] {"--json", "--at=" + at.commit};
+    assertThat(runQuery(List.of(search), options).lines())
         .containsExactlyInAnyOrderElementsOf(wanted.toList());
   }
 

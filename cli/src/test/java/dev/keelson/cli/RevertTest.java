@@ -120,6 +120,21 @@ class RevertTest {
   }
 
   @Test
+  void commitsThatDoNotFitOneTransactionAreRevertedInTurn() {
+    List<Long> large =
+        IntStream.range(0, 70)
+            .mapToObj(_ -> ann.raw().update(tx -> tx.create(new byte[1_000_000])))
+            .toList();
+    List<Long> commits = large.stream().map(id -> script.raw().write(tx -> tx.delete(id))).toList();
+
+    long middle = commits.get(2);
+    revert("--apply").failsWith("first with --since " + middle);
+    keelson("revert", "--author=script", "--since", middle, "--apply", cluster).succeeds();
+    revert("--apply", "--until", middle).succeeds();
+    assertThat(large).allMatch(id -> ann.raw().read(view -> view.get(id) != null));
+  }
+
+  @Test
   void aCommitWhoseUndoIsUnfinishedIsRefused() {
     long mistake = setKg(script, parts.get(0), 5);
     ann.raw()

@@ -63,6 +63,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -390,8 +391,8 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   }
 
   /** For the command that takes back these commits, which must be in order. */
-  public Revert revertOf(List<Long> commits) {
-    return history.revertOf(commits);
+  public Revert revertOf(List<Long> commits, Executor threads) {
+    return history.revertOf(commits, threads);
   }
 
   @Override

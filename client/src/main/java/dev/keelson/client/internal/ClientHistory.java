@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -149,40 +150,8 @@ final class ClientHistory implements History {
     return new UndoCall(client, reads(), commit).run();
   }
 
-  /** Reads what these commits changed. They must be in order, and fit one transaction together. */
-  Revert revertOf(List<Long> commits) {
-    PastReads reads = reads();
-    List<Revert.Step> steps = new ArrayList<>();
-    long objects = 0;
-    long bytes = 0;
-    for (long commit : commits.reversed()) {
-      CommitRecord record = wholeRecord(reads, commit);
-      Map<Long, Change> whole = new HashMap<>();
-      List<Change> changes = new ArrayList<>();
-      for (Change change : changesToUndo(reads, commit, changedBy(record), (id, value) -> value)) {
-        long id = change.id();
-        whole.put(id, change);
-        changes.add(new Change(id, change.before(), Undo.fingerprint(id, change.after())));
-        bytes +=
-            Math.max(ChangeList.lengthOf(change.before()), ChangeList.lengthOf(change.after()));
-      }
-      objects += changes.size();
-      if (!steps.isEmpty()
-          && (objects > Limits.TRANSACTION_WRITES || bytes > Limits.TRANSACTION_BYTES)) {
-        throw new LimitExceededException(
-            "These commits wrote more than one transaction can. Nothing was changed. Revert them in turn, first with --since %d and then with --until %d."
-                .formatted(commit, commit));
-      }
-      Undo undo =
-          UndoPlan.ofPlainCommit(
-              commit,
-              record.message(),
-              changes,
-              bookkeepingAt(reads, commit),
-              UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
-      steps.add(new Revert.Step(commit, undo, whole));
-    }
-    return new Revert(steps);
+  Revert revertOf(List<Long> commits, Executor threads) {
+    return new RevertReader(reads(), threads).read(commits);
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
@@ -195,27 +164,6 @@ final class ClientHistory implements History {
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
-  }
-
-  /** A commit may have deleted more than a transaction can put back. */
-  private static List<Change> changesToUndo(
-      PastReads reads, long commit, long[] ids, Keeper keeper) {
-    List<Change> changes = new ArrayList<>();
-    long[] bytes = {0};
-    Consumer<Change> keep =
-        change -> {
-          changes.add(change);
-          bytes[0] += ChangeList.lengthOf(change.before());
-          if (bytes[0] > Limits.TRANSACTION_BYTES) {
-            throw new LimitExceededException(
-                ("Commit %d replaced or deleted over %d bytes, which is more than a transaction"
-                        + " can write. Nothing was changed. Use `undo` for that commit.")
-                    .formatted(commit, Limits.TRANSACTION_BYTES));
-          }
-        };
-    forEachChange(reads, commit, ids, keeper, keep);
-    changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
-    return ChangeList.inOrder(changes);
   }
 
   /** Undoing only the part that a group can see would leave a state that nobody made. */

@@ -14,7 +14,6 @@ import dev.keelson.cli.tables.Sheet;
 import dev.keelson.cli.tables.TableSearch;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.cli.transfer.UnfinishedRestore;
-import dev.keelson.client.History;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
@@ -29,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,7 +89,7 @@ public final class QueryCommand extends Subcommand {
       paramLabel = "WHEN",
       converter = Moment.Converter.class,
       description = "As they were at " + Moment.FORMS + ".")
-  private Moment at = new Moment(History::newest);
+  private @Nullable Moment at;
 
   @Option(names = "--json", description = "Print one JSON object a member.")
   private boolean json;
@@ -122,14 +122,15 @@ public final class QueryCommand extends Subcommand {
     }
     try (Keelson db = Keelson.of(connection.connect())) {
       UnfinishedRestore.refuse(db.raw());
-      long commit = at.commitIn(db.raw().history());
-      try (ObjectSnapshot view = db.history().asOf(commit)) {
-        long[] ids =
+      try (ObjectSnapshot view =
+          at == null ? db.snapshot() : db.history().asOf(at.commitIn(db.raw().history()))) {
+        long commit = view.raw().commitNumber();
+        LongStream found =
             search(new TableSearch(view, ObjectNames.idOf(view.raw(), start), path))
                 .mapToLong(Ref::id)
-                .distinct()
-                .limit(limit)
-                .toArray();
+                .distinct();
+        // A stream that cannot end early fetches its index in fewer round trips.
+        long[] ids = (limit == Long.MAX_VALUE ? found : found.limit(limit)).toArray();
         Rows rows = new Rows(view.raw(), ids, select.stream().distinct().map(Column::new).toList());
         if (csv != null) {
           writeSheet(rows, commit, csv);

@@ -83,7 +83,7 @@ public final class RevertCommand extends Subcommand {
   }
 
   private void revert(Database database, List<Long> commits) {
-    Revert revert = ((Client) database).revertOf(commits);
+    Revert revert = ((Client) database).revertOf(commits, Thread::startVirtualThread);
     List<String> changes = new ArrayList<>();
     List<String> conflicts = new ArrayList<>();
     long commit =
