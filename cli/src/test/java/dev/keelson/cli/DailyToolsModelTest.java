@@ -199,7 +199,9 @@ class DailyToolsModelTest {
                     "{\"id\":%d,\"value\":{\"kg\":%d,\"note\":\"%s\"}}"
                         .formatted(ref.id(), at.parts.get(ref).kg, at.parts.get(ref).note));
     String[] options =
-        at.equals(states.getLast()) ? new String[] {"--json"} : new String[] {"--json", "--at=" + at.commit};
+        at.equals(states.getLast())
+            ? new String[] {"--json"}
+            : new String[] {"--json", "--at=" + at.commit};
     assertThat(runQuery(List.of(search), options).lines())
         .containsExactlyInAnyOrderElementsOf(wanted.toList());
   }

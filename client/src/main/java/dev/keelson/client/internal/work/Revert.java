@@ -43,7 +43,11 @@ public final class Revert {
   public void applyIn(Transaction transaction, String author, Merge merge) {
     Tx tx = (Tx) transaction;
     tx.prefetch(
-        newestFirst.stream().flatMap(step -> step.changes.keySet().stream()).mapToLong(id -> id).distinct().toArray());
+        newestFirst.stream()
+            .flatMap(step -> step.changes.keySet().stream())
+            .mapToLong(id -> id)
+            .distinct()
+            .toArray());
     for (Step step : newestFirst) {
       step.undo.putBack(
           tx, id -> merge.revert(step.commit, Objects.requireNonNull(step.changes.get(id))));
