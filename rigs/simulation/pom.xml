@@ -48,7 +48,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--add-exports java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC -Xmx3g</argLine>
+          <argLine>--add-exports java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC -Xmx3g ${test.jvm}</argLine>
         </configuration>
       </plugin>
     </plugins>

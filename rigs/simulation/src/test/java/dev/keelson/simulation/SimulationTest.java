@@ -7,12 +7,14 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEEDS_PER_CORE = 500;
-  private static final int MAX_THREADS = 8;
+  private static final int MAX_SEEDS = 4_000;
 
   @Test
   void noSeedGetsAWrongAnswer() {
-    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-    Campaign campaign = Campaign.run(1, (long) SEEDS_PER_CORE * threads, threads, _ -> {});
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads = Math.min(cores, Math.clamp(cores / 2, 8, 16));
+    Campaign campaign =
+        Campaign.run(1, Math.min(MAX_SEEDS, SEEDS_PER_CORE * cores), threads, _ -> {});
 
     if (!campaign.failures().isEmpty()) {
       Simulation.Result first = campaign.failures().getFirst();
