@@ -40,7 +40,7 @@ Where threads are full, as in `OverloadTest`, the second row's rules carried 15,
 ## On real processes
 
 **The comparison is void.** `8baa88ac` and `eadbe8b3` ran alternately on a 32-core virtual machine, whose host took much of its CPU in five runs of six. Four workloads ran side by side for 12 s, with objects of 64 bytes and no optimizing compiler:
-`swarm` by [the recipe for eight cores](../../docs/benchmarks.md#showing-contention), the same with `--serial`, `peak-b` with 80 workstations, and `spiral` with 60. Every run that ended passed its checks.
+`swarm` by [the recipe for eight cores](../../rigs/bench/README.md#showing-contention), the same with `--serial`, `peak-b` with 80 workstations, and `spiral` with 60. Every run that ended passed its checks.
 Each cell is the updates' p99 in ms, and the plan's changes a second.
 
 | | seconds that the cores waited for the host | `swarm` | serial | `peak-b` | `spiral` |
