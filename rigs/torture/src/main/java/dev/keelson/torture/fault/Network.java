@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
@@ -57,6 +58,7 @@ public final class Network implements AutoCloseable {
   public final class Rule implements AutoCloseable {
     private final BiPredicate<String, String> fromTo;
     private final Effect effect;
+    private final CountDownLatch ended = new CountDownLatch(1);
 
     private Rule(BiPredicate<String, String> fromTo, Effect effect) {
       this.fromTo = fromTo;
@@ -66,6 +68,7 @@ public final class Network implements AutoCloseable {
     @Override
     public void close() {
       rules.remove(this);
+      ended.countDown();
       if (effect instanceof Effect.Drop) {
         connections.stream().filter(open -> open.damaged).forEach(Connection::close);
       }
@@ -169,7 +172,7 @@ public final class Network implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    rules.clear();
+    rules.forEach(Rule::close);
     for (ServerSocket proxy : proxies) {
       proxy.close();
     }
@@ -234,8 +237,8 @@ public final class Network implements AutoCloseable {
           }
         }
         // The end of a connection travels as bytes do.
-        while (rules.stream().anyMatch(rule -> rule.fromTo.test(from, to) && blocks(rule))) {
-          Thread.sleep(5);
+        while (blocking(from, to) instanceof Rule rule) {
+          rule.ended.await();
         }
       } catch (IOException | InterruptedException sinkIsGone) {
         // Closing both sides passes the news on.
@@ -257,11 +260,7 @@ public final class Network implements AutoCloseable {
                 Thread.sleep(Duration.ofMillis(bytes).dividedBy(bytesPerMilli));
               }
             }
-            case Effect.Hold _ -> {
-              while (rules.contains(rule)) {
-                Thread.sleep(5);
-              }
-            }
+            case Effect.Hold _ -> rule.ended.await();
             case Effect.Drop _ -> {
               damaged = true;
               return false;
@@ -284,8 +283,12 @@ public final class Network implements AutoCloseable {
       return total;
     }
 
-    private static boolean blocks(Rule rule) {
-      return rule.effect instanceof Effect.Hold || rule.effect instanceof Effect.Drop;
+    private @Nullable Rule blocking(String from, String to) {
+      return rules.stream()
+          .filter(rule -> rule.effect instanceof Effect.Hold || rule.effect instanceof Effect.Drop)
+          .filter(rule -> rule.fromTo.test(from, to))
+          .findFirst()
+          .orElse(null);
     }
 
     private static int read(InputStream in, byte[] buffer) {

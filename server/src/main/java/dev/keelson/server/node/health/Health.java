@@ -174,13 +174,17 @@ public record Health(
   }
 
   /**
-   * Whether every mirror is up and follows, and their site could take over. True if there is none.
+   * Whether every mirror is up, follows and has its shards, and their site could take over. True if there is none.
    */
   public boolean mirrorsKeepUp() {
     List<Member> mirrors = nodes.stream().filter(Member::mirror).toList();
     return mirrors.isEmpty()
         || (mirrors.stream().allMatch(one -> one.up() && one.waiting().isEmpty())
-            && node(leader).filter(one -> SecondSite.isCurrent(one.measures())).isPresent());
+            && node(leader)
+                .map(Member::measures)
+                .filter(SecondSite::isCurrent)
+                .filter(measures -> SecondSite.hasAllCopies(mirrors, shards.size(), measures))
+                .isPresent());
   }
 
   /** Whether the node has kept its figures from this caller. A whole status always has gauges. */

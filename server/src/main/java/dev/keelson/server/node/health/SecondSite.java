@@ -19,6 +19,11 @@ final class SecondSite {
         && measures.getOrDefault("mirror_lag_millis", 0L) <= STALE_MILLIS;
   }
 
+  static boolean hasAllCopies(List<Health.Member> mirrors, int shards, Map<String, Long> measures) {
+    long copies = Math.min(measures.getOrDefault("replication", 0L), mirrors.size());
+    return mirrors.stream().mapToLong(Health.Member::replicas).sum() >= shards * copies;
+  }
+
   /** The old main site's nodes that have not heard of a take-over. */
   static List<String> rivals(NodeStatus view, List<NodeStatus> all) {
     List<Integer> nodes =

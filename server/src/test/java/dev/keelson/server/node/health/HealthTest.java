@@ -41,6 +41,37 @@ class HealthTest {
     assertThat(health.problems().getFirst()).contains("node 1 of the old main site", "lost");
   }
 
+  @Test
+  void mirrorsDoNotKeepUpUntilEachShardHasAllItsCopies() {
+    assertThat(mirroredOn(List.of(3)).mirrorsKeepUp()).isFalse();
+    assertThat(mirroredOn(List.of(3, 4)).mirrorsKeepUp()).isTrue();
+  }
+
+  /** Nodes 3 and 4 are a second site that is ready. */
+  private static Health mirroredOn(List<Integer> copies) {
+    var view =
+        new NodeStatus(
+            1,
+            DATABASE,
+            1,
+            5,
+            9,
+            List.of(),
+            MEMBERS.subList(0, 2),
+            List.of(new NodeStatus.Shard(0, List.of(1, 2), 0, 2, 0)),
+            List.of(),
+            List.of(
+                new NodeStatus.Measure("replication", 3), new NodeStatus.Measure("mirror_ready", 1)),
+            List.of(),
+            List.of(),
+            List.of(),
+            NodeStatus.Standing.GOOD,
+            RELEASES,
+            MEMBERS.subList(2, 4),
+            List.of(new NodeStatus.Shard(0, copies, 0, 2, 0)));
+    return Health.of(List.of(new PollAnswer.Given(address(1), view), up(2), up(3), up(4)));
+  }
+
   private static PollAnswer leading(
       int node, long term, List<NodeStatus.Member> main, List<NodeStatus.Member> mirrors) {
     NodeStatus usual = ((PollAnswer.Given) up(node)).status();
