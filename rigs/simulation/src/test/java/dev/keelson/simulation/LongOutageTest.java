@@ -165,6 +165,26 @@ class LongOutageTest {
     assertWholePast(cut);
   }
 
+  @Test
+  void theMirrorThatSuchATakeOverLeavesOutKeepsTheObjectsOfTheOutage() throws Exception {
+    sufferOutage("-,-,-");
+    Machine first = sites.second().getFirst();
+    getsNoHistory = this::isFar;
+    sites.mendLink();
+    world.run(10 * SECONDS);
+
+    assertThatThrownBy(
+            () -> {
+              takeOver();
+              world.run(5 * SECONDS);
+            })
+        .hasMessage(Raft.DIVERGED);
+
+    first.crash();
+    assertThat(new Salvage(List.of(Wreck.of(cluster, first)), false).commitNumber())
+        .isEqualTo(cut + OUTAGE_COMMITS);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTakeOverHasTheOutageAndItsBaselinesOnceTheFirstMirrorHasTheHistory(boolean afterPowerCut) {
