@@ -174,7 +174,8 @@ public record Health(
   }
 
   /**
-   * Whether every mirror is up, follows and has its shards, and their site could take over. True if there is none.
+   * Whether every mirror is up, follows and has its shards, and their site could take over. True if
+   * there is none.
    */
   public boolean mirrorsKeepUp() {
     List<Member> mirrors = nodes.stream().filter(Member::mirror).toList();

@@ -61,7 +61,8 @@ class HealthTest {
             List.of(new NodeStatus.Shard(0, List.of(1, 2), 0, 2, 0)),
             List.of(),
             List.of(
-                new NodeStatus.Measure("replication", 3), new NodeStatus.Measure("mirror_ready", 1)),
+                new NodeStatus.Measure("replication", 3),
+                new NodeStatus.Measure("mirror_ready", 1)),
             List.of(),
             List.of(),
             List.of(),
