@@ -42,6 +42,11 @@ The first version tried only after a connection had ended in silence. But a path
 | A renewal of the nodes in a folder cut off one whose folder had moved away | It asks the cluster for its nodes, and keeps old certificates valid if one is missing. **It is still open if no node answers.** A list in the folder would have passed the test and helped nobody, since the folders at risk are older than any such list | `RenewalTest` |
 | An edit that queries its own new table is `Unverified` after an import | See the [known issues](../../docs/known-issues.md) for its state | `AlternativesTransferTest` |
 
+## Still open: key updates
+
+A node ends a TLS connection at the 33rd key update in a row, which is BoringSSL's limit. The JDK sends one after each record once it has read 137 GB, until the node's answer comes from behind a large download. `TlsTest` shows both sides of the limit.
+Netty has no call by which a node could renew its keys first. A client that reconnected before 137 GB would pay what the fault costs, which is one new connection. So nothing was changed.
+
 ## Reported, and not bugs
 
 - A renewed `admin` lasts five years. The manual says so of all clients' certificates.

@@ -48,6 +48,17 @@ The first version made its first reserve only when the heap showed room for it. 
 So no threshold is left. One for making a lost reserve again failed both ways: a low one ran Shenandoah out of memory, and a high one refused edits in 1 of 9 runs under G1.
 G1 can also take the reserve while the heap is only full of garbage, which refused an edit too early in one run. So a refusal needs two failed fills in a row.
 
+On overloaded cores `SmallHeapTest` still ran Shenandoah out of memory. The client's bound was not broken: two heap dumps had 21 MiB of cache and edits, where 32 are allowed, and as much again that the program's bodies held.
+The refusal came too late. The reserve's small parts fitted again in a heap of 64 MiB with about 45 in use, where the program's next array of 1.2 MB did not. A lost reserve is now made again only if twice its size fits, and half of that is let go.
+
+| on four overloaded cores | before | after |
+|---|---|---|
+| Shenandoah out of memory, in alternating batches | 7 of 36 runs | 0 of 36 |
+| An edit refused beside garbage, under five collectors | 0 of 30 | 0 of 30 |
+| Full collections in that run, serial and parallel | 67, and 99 to 112 | 66 to 67, and 98 to 114 |
+
+The test's five other cases passed 10 runs each before the change. A body that takes more than the reserve at once can still exhaust the heap.
+
 `System.gc()` remains only at the stated limit of a quarter of the heap, to find sessions that the program has abandoned.
 
 ## Large arrays

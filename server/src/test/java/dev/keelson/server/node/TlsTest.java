@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class TlsTest {
@@ -95,6 +96,30 @@ class TlsTest {
         new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
       caller.greet(new Hello.Client("root")).expectService();
       assertThat(node.connected.take().principal()).isEqualTo(ada(issued));
+    }
+  }
+
+  @Test
+  void aConnectionOutlasts32KeyUpdatesInARow() throws Exception {
+    assertServedAfterKeyUpdates(32);
+  }
+
+  /** Past its limit of 137 GB, the JDK asks after each record until the node's answer reaches it. */
+  @Test
+  @ExpectedToFail(value = "BoringSSL takes 32 in a row", withExceptions = IOException.class)
+  void aConnectionOutlastsMoreKeyUpdatesInARow() throws Exception {
+    assertServedAfterKeyUpdates(33);
+  }
+
+  private void assertServedAfterKeyUpdates(int count) throws Exception {
+    SSLSocket secured = secure(new HeldSocket());
+    try (Caller caller = new Caller(secured).greet(new Hello.Client("root"))) {
+      caller.expectService();
+      for (int update = 0; update < count; update++) {
+        secured.startHandshake();
+      }
+      assertThat(caller.send(2, new Request.Forget(new long[1])).read(Wire.ANSWER).id())
+          .isEqualTo(2);
     }
   }
 

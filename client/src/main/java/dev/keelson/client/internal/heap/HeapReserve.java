@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.heap;
 
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class HeapReserve {
   synchronized boolean isHeapFull() {
     // A collector that finds the heap full of garbage may take the first, though room comes free.
     for (int i = 0; i < 2 && !isHeld(); i++) {
-      reserve = fill();
+      reserve = reserve == null ? fill(PARTS) : refill();
     }
     return !isHeld();
   }
@@ -36,10 +37,22 @@ final class HeapReserve {
     reserve = null;
   }
 
+  /**
+   * The JVM has needed the last one, so room for two must be shown. A heap that has just room for
+   * the reserve's small parts may have none for a large array.
+   */
+  private static SoftReference<byte[][]> refill() {
+    SoftReference<byte[][]> doubled = fill(2 * PARTS);
+    if (doubled.get() instanceof byte[][] parts) {
+      Arrays.fill(parts, PARTS, parts.length, null);
+    }
+    return doubled;
+  }
+
   /** It is held softly while it grows, so filling it cannot exhaust the heap. */
-  private static SoftReference<byte[][]> fill() {
-    var parts = new SoftReference<>(new byte[PARTS][]);
-    for (int i = 0; i < PARTS && put(parts, i, new byte[PART_BYTES]); i++) {}
+  private static SoftReference<byte[][]> fill(int count) {
+    var parts = new SoftReference<>(new byte[count][]);
+    for (int i = 0; i < count && put(parts, i, new byte[PART_BYTES]); i++) {}
     return parts;
   }
 
