@@ -38,7 +38,9 @@ class DamagedFolderTest {
     cluster =
         Clusters.started(
             scratch.resolve("cluster"),
-            Clusters.small(3).withTls(true).withJvmOptions(List.of("-XX:TieredStopAtLevel=1", faults)));
+            Clusters.small(3)
+                .withTls(true)
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1", faults)));
     data = cluster.dataFolder(1).toRealPath();
     SplittableRandom random = new SplittableRandom(5);
     try (Database db = Database.connect(cluster.clientOptions())) {

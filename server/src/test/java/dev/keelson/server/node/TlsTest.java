@@ -104,7 +104,9 @@ class TlsTest {
     assertServedAfterKeyUpdates(32);
   }
 
-  /** Past its limit of 137 GB, the JDK asks after each record until the node's answer reaches it. */
+  /**
+   * Past its limit of 137 GB, the JDK asks after each record until the node's answer reaches it.
+   */
   @Test
   @ExpectedToFail(value = "BoringSSL takes 32 in a row", withExceptions = IOException.class)
   void aConnectionOutlastsMoreKeyUpdatesInARow() throws Exception {
