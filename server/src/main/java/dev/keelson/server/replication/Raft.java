@@ -638,7 +638,9 @@ public final class Raft {
     Follower follower = follow(from, append.term());
     if (follower == null || follower.deferred != null) {
       return; // A refusal would only bring another snapshot.
-    } else if (isHeldBack && follower.contradicts(append, commitIndex)) {
+    } else if (isHeldBack
+        && Eras.of(log.lastTerm()) == era() // One that a take-over has left out halts.
+        && follower.contradicts(append, commitIndex)) {
       aheadInEra = era();
       dropRole();
       return;
