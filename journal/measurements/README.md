@@ -7,6 +7,7 @@
 - [A server's CPU, by thread and by stage](a-servers-cpu-by-thread.md)
 - [A workstation's CPU in `drift`](a-workstations-cpu-in-drift.md)
 - [The limiters, and three of them switched off](each-limiter-switched-off.md)
+- [The figures before 0.7.0](figures-before-0.7.0.md)
 - [Hops between loaded nodes](hops-between-loaded-nodes.md)
 - [An independent test of areas](independent-test-of-areas.md)
 - [An independent test of the editing rules](independent-test-of-editing.md)
@@ -24,6 +25,7 @@
 - [Ten new torture seeds after the correctness fixes](ten-torture-seeds.md)
 - [Tests that changed with the first speed work](tests-that-changed.md)
 - [What the thin feed and the rounds gained](the-commit-path-on-twelve-nodes.md)
+- [The figures of 0.7.0](the-figures-of-0-7.md)
 - [The first speed changes together](the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](the-fixes-against-0.6.0.md)
 - [1.5 TB, with a roster of gateways](the-full-size-again.md)
