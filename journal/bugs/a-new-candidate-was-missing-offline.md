@@ -18,9 +18,11 @@
 **What failed.** The first version took members of any size for nodes, at a guess of 1 KiB each. Beside 40 members of 1 MiB that the query never read, a cache of 16 MiB still had no answer after 30 s.
 A version does not tell its size, so a member is now asked for in the way that brings only small values, and is wanted only once it has come. Its page is the first to be evicted.
 
-**Still open.** A new candidate of over 8 KiB makes the query unavailable, as before. Fetching it safely takes its size, or a way to tell it from its neighbours in the leaf.
+**Large candidates,** since 0.7.0. A member that no changed leaf had before is fetched by itself, while the largest possible value would fit the free room. The picture waits for each, so it takes eight at most.
+
+**Still open.** More than eight new candidates of over 8 KiB at once make the query unavailable.
 So does one that does not fit the free room. A leaf that changes between a view's start and the first such query of it is followed only from its next change. None of these gives a wrong answer.
 
 **Cost.** A client with a cache file that runs such a query fetches up to 64 small members for each changed leaf that it read, and keeps them current. `addIndex` with the query's declaration avoids that. Speed was not measured.
 
-**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`. The one for a large new candidate is expected to fail.
+**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`. The one for many large new candidates is expected to fail.

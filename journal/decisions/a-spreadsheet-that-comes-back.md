@@ -24,9 +24,13 @@ Rows are matched by id and not by a key's value, so a user can change the key it
 - **A number that was written with an exponent** can come back with three digits: 3,768 cells in the tester's next run. Counting that as a rounding then hid edits of such cells, so numbers within twenty digits of the point are now written without one. So the list of roundings has grown twice, and Excel itself has not been tried.
 - **Past 15 digits** LibreOffice rounds several times, which the same tester found in 80 cells. The fifteenth digit may now be off by one.
 
+- **A changed number with an exponent** has been rounded to six digits, so it is refused unless it comes as text.
+
+**A sheet of a lost commit.** Without the history, `update` trusts an object whose version is no later than the sheet. After a take-over that is false, and the tester got half of a lost commit back from cells that nobody had touched. Such a file is now refused. A program on six real nodes showed the fix, and no test in the repository has it.
+
 A writer for semicolons was turned down. Where commas separate, a spreadsheet would then split quoted text, and could find a formula in it.
 
 ## Left
 
 - A cell's kind comes from its old value, since the database has no schema. A misspelled enum constant is stored, and so is 200 in a `byte`. The tester also stored a fraction in an `int` and an empty text in an enum, since any row served as the model. Only rows of the same type do now, also for emptying a cell.
-- The object page does not search by key. It would need the index's key format a second time, in JavaScript, or a node that knows tables.
+- So the dry run names each new text, and each whole number beyond a byte, that no row of the file had. Refusing those would refuse every new tag. Refusing only what looks like a constant would be a guess. The cure is a schema in the table's definition, which is a new stored format.

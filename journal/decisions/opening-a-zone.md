@@ -17,7 +17,7 @@ The time went in four ways:
 
 `Lookahead` walks down all trees of a scan together, a level at a time, by the same rule by which the scan will skip. So it fetches exactly the nodes that a scan to the end reads. It replaces three separate prefetches, in `Tree`, `TreeScan` and `TableReader`.
 
-A lazy stream may end at any entry, so fetching all is wrong, and growing rounds cost more waits. But Java tells which it is: a stream that cannot end early calls `forEachRemaining`. That gets all leaves at once, and any other gets four times more in each round. Python's queries are iterators.
+A lazy stream may end at any entry, so fetching all is wrong, and growing rounds cost more waits. But Java tells which it is: a stream that cannot end early calls `forEachRemaining`. That gets all leaves at once, and any other gets four times more in each round.
 
 A miss of a node or a definition draws no guesses, and not the rest of its page. After eight such misses in one view it does, since a loop of look-ups gains by fetching the whole index.
 
@@ -50,11 +50,66 @@ At 240 ms, through a proxy that does not limit bandwidth. Cells are waits and se
 | 20 boxes in a row | 14, 3.9–4.2 | **24, 6.2** | 289–292, 72–78 | 48, 12.4 |
 | 20 keys in a row | 6–7, 1.9–2.6 | **19, 5.0** | 20–23, 5.8–7.9 | **32, 8.2** |
 
-Earlier runs of the 20 zones by one box took up to 3.2 s. Python, whose queries fetch in growing rounds, took 2.4 and 3.0 s by range on the two ships, and 3.0 and 5.5 s by box.
+Earlier runs of the 20 zones by one box took up to 3.2 s. The three cells in bold were slower than before, which the next section cures.
 
-**Three loops of queries have become slower.** The guesses used to bring all of a small index with the first query, and now each query waits for its own nodes. A batch of nodes draws no guesses however many a view has fetched. Counting those batches towards the eight misses is the next thing to try.
+**Not measured:** what fetching single nodes without guesses does to the `tool` workload by itself. The only pair of runs, on saturated cores and at unequal rates, gave 2.4 waits and 74 kB a transaction with guesses, and 2.8 and 93 kB without.
 
-**Not measured:** what fetching single nodes without guesses does to the `tool` workload, whose six runs passed their time limit, and how long `site preload` takes for the large ship.
+## Loops of queries
+
+The guesses of 0.6.0 brought all of a small index with the first query, and the upper levels of a large one. Without them each query of a loop waited for its own nodes. It was worse than the table above shows: look-ups in separate transactions never reached the eight misses, and took up to 13 times as many waits.
+
+`WholeLevels` is the cure, for clients at 18 ms or more. A client's first query of an index still fetches only its own nodes. A later one that has to wait takes along whole levels, from the top. Each wait for a node earns what a link of 50 Mbit/s would have carried meanwhile, and a level comes once that pays for it. So on such a link the extra bytes never take longer than the waits already have. A level of over 16 MiB, or an eighth of the cache, never comes.
+
+Cells are waits and megabytes at 240 ms. Release 0.6.0 and the present ran alternately three times, and the middle column once. Each wait is a quarter of a second.
+
+| Parts | Loop | 0.6.0 | Own nodes only | With whole levels |
+|---|---|---|---|---|
+| 8,060 | 20 boxes | 14, 3.1 | 24, 2.9 | 6, 2.8 |
+| | 20 keys | 6, 2.6 | 19, 4.4 | 6, 2.3 |
+| | 2 tags | 2, 0.1–1.2 | 3, 0.01 | **3**, 0.1 |
+| | 20 tags | 4, 2.5 | 10, 1.9 | **5**, 0.1 |
+| | The same in 20 transactions | 2, 3.0 | 16, 0.02 | **4**, 0.1 |
+| | 100 tags | 4, 2.5 | 10, 2.4 | 4, 0.1 |
+| 80,600 | 20 boxes | 33, 27 | 37, 5.7 | 7, 7.8 |
+| | 20 keys | 11–12, 19–21 | 29, 15 | 6, 2.9 |
+| | 2 tags | 4, 1.7–6.0 | 5, 0.01 | **5**, 0.9 |
+| | 20 tags | 6–9, 17 | 15, 17 | 6, 0.9 |
+| | The same in 20 transactions | 3, 18 | 39, 0.03 | **5**, 0.9 |
+| | 100 tags | 7–11, 20–22 | 15, 20 | 5, 0.9 |
+| 1,209,000 | 20 boxes | about 290 | 48, 23 | 27, 26 |
+| | 20 keys | 22–26, 22 | 32, 21 | 25, 3.0 |
+| | 2 tags | 6, 10 | 7, 0.01 | **7**, 0.9 |
+| | 20 tags | 21, 12 | 21, 8.0 | **25**, 9.5 |
+| | The same in 20 transactions | 20, 12 | 60, 0.05 | **27**, 0.9 |
+| | 100 tags | 43–48, 11–15 | 60, 17 | **65**, 20 |
+
+The cells in bold still wait more than 0.6.0. One or two waits, once for each index and client, are the price of an exact first query: the second must go down the levels again. The proxy does not limit bandwidth, which favours 0.6.0. At 50 Mbit/s, 10 MB take as long as seven waits.
+
+**A cap of 32 MiB** takes in the leaves of the large ship's key indexes. In three runs the 20 keys then took 17 waits and 9 MB, the 20 tags 20–21 and 19 MB, those in separate transactions 19 and 12 MB, and the 100 tags 17 and 18 MB. It came after the release's figures were fixed, and is kept as [a diff](opening-a-zone-wider-levels.diff).
+
+Judged by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Count batches of nodes towards the eight misses | The count is a view's, so it does nothing for separate transactions. The guesses also fetch 17 MB where the index has 0.9 |
+| Take along a node's neighbours | In a huge index every miss would cost a megabyte for ever. Whole levels come once |
+| Take levels along with the first query | One look-up would fetch 100 times what it reads |
+
+**A wrong guess.** I first priced every node at 3 KiB. Those of a key index are a third of that or less, so the price now comes from the level's cached nodes.
+
+## Python
+
+Its queries were iterators, so a box took six rounds, most with a wait for branches and one for leaves. `list`, `sorted` and `get_all` ask an iterator for `__length_hint__` before they read it to the end, so the package passes that on, as `forEachRemaining` does in Java.
+
+| 8,060 of 1,209,000 parts by box, at 240 ms | Waits | Seconds |
+|---|---|---|
+| Before, three runs | 17 | 5.7–5.9 |
+| Reading to the end after the first batch of 16, one run | 14 | 5.1 |
+| and no first batch in a connection's first query of an index, three runs | 7 | 3.1–3.5 |
+
+By range it went from 3.2–3.5 s to 2.3–2.4, and on the small ship by box from 3.0–3.3 to 2.3–2.6. **So the aim of 3 s is missed by a little.** Eight round trips take 1.9 s. The rest is a new JVM that decodes 23 MB, and Python that makes 8,060 values, on four busy cores. Another order of the index, below, would save most of those bytes.
+
+A `for` loop may end at any entry, so it keeps its 17 waits, as does a Java iterator: 4.7–4.8 s. Putting off every first batch would cost each small warm query a second call. Putting off the whole call would move the error for a missing index away from `query`.
 
 ## Site nodes
 
@@ -69,7 +124,7 @@ Earlier runs of the 20 zones by one box took up to 3.2 s. Python, whose queries 
 
 [Guessing freely behind every site node](site-nodes.md) had wasted its link, so a warm one still draws few guesses. In `drift` with 20 of 40 workstations behind a site node at 100 ms, three alternating runs on a noisy machine gave a distant read's median as 108 to 113 ms before and 107 to 114 after. The link carried 2.8 to 3.1 kB a transaction before, and 2.7 to 3.1 after. Requests rose from 2.93–2.98 a transaction to 2.96–3.05.
 
-`site preload` is an ordinary client that reads through the site node, so the protocol is unchanged. It asks for whole pages, as workstations may.
+`site preload` is an ordinary client that reads through the site node, so the protocol is unchanged. It asks for whole pages, as workstations may. At 240 ms it loaded the large ship, 589 MB, in 48 s. The 20 zones then took 1.0 s by range, and by box they had taken 3.4 s through the cold site node. Each ran once.
 
 ## What went wrong
 
@@ -89,6 +144,8 @@ An independent model tester compared 607 cold queries with a plain list, while l
 
 The last gains 2.4 to 5 times, and loses 1.8 times on a frame. But every client maintains the index, so release 0.6.0 would have to be refused for each such table, and old indexes rebuilt. It is the next step for slow links: 23 MB take 3.7 s at 50 Mbit/s, and the proxy that gave these times has no such limit.
 
-**Reading on for a few entries before a skip.** Warm, one zone on the large ship took 1.5 ms without it, and 0.9, 1.4 and 2.3 ms when it passed 4, 16 and 64 entries. That was within the noise of the machine.
+**Reading on for a few entries before a skip.** Warm, one zone on the large ship took 1.5 ms without it, and 0.9, 1.4 and 2.3 ms when it passed 4, 16 and 64 entries. That was within the noise of the machine. [A skip within the leaf](recent-views.md#the-two-slow-medians) took its place.
 
-**Several queries in one round trip.** Twenty queries in a row still wait for themselves, two or three times each.
+**Several queries in one round trip.** In an index too large to take along, each query of a loop still waits once for its own leaves.
+
+The programs that gave these figures are in [a diff](opening-a-zone-rigs.diff).

@@ -44,6 +44,19 @@ One of the 3,487 recent calls waited for the cluster, a step of the drag on the 
 
 The typed redraw on the large ship is nearly all the box search, which passes about 400 leaves: see [opening a zone](opening-a-zone.md#not-built). In a tight loop it took 1.5 to 2.8 ms of CPU, and 3.0 to 4.8 ms in a session. Python has no editing sessions, and so no drag.
 
+## The two slow medians
+
+**A session's box query on the large ship, 6.0 ms.** A profile put 85% in the search. At each entry outside the box it began a new scan, through the union with the unsaved members and down from the root, though most skips land in the same leaf. `TreeScan` now skips within its leaf by a binary search.
+
+| Three alternating runs, ms | Median before | after | Worst 99th percentile before | after |
+|---|---|---|---|---|
+| Typed, by a box query | 3.9–4.0 | 2.8–3.1 | 7.2 | 7.4 |
+| The same in a session | 5.0–5.4 | 3.4–3.8 | 15.3 | 8.9 |
+
+At first an edit's scans skipped that way too. All tests passed, but an edit stores the entries that it passed, and an export has a digest of them. An alternative that 0.6.0 exported would have come in as unverified. So edits scan as before.
+
+**Python, 5.3 ms.** Half is Python's own CPU, 2.1 to 2.6 ms for 403 objects, with no function above a tenth. The rest is five exchanges with the bridge. Asking for the whole result at once saved two, and made no measurable difference. Six later runs gave medians from 4.1 to 5.2 ms. So a Python redraw costs about 11 µs an object, and meets the goal up to about 400 objects.
+
 ## What went wrong
 
 An independent model tester ran 7,500 redraws through cuts, lost replies and killed nodes, and found none too old, mixed or behind an own commit. It did find four ways to see a commit that the next recent view then lacked: a session's `offline()` or a `read` that throws, a followed query, the opening of an alternative, and a lock. The first let a `modify` pass without its clash, since a session keeps the newest version shown, and not the last. Each now raises the snapshot's lower bound.

@@ -18,6 +18,12 @@ Values are compared, and not versions, as in an undo. An independent model teste
 
 A sum remembers its last 1,000 undos, and beyond them the history's messages are searched. A revert's message names its span, and counts as an undo of every commit in it.
 
+**The parts of a large undo count only together.** Only the last part names the commit as undone. So the others counted as the author's own commits, and a revert deleted 54 of the 70 objects that the author's undo had brought back. An independent model tester found it. Now all parts cancel with their commit, and any other span with a part is refused.
+
+**From afar,** a revert of 100 commits of 80 parts took 155 s at 240 ms: five round trips to read each commit, and one to fetch its objects. Reading 32 commits at once made that 36 s, and fetching all objects together 13 to 14 s. The first figure is of 8,060 parts and the others of 1,209,000. [All commands' times](../measurements/the-daily-tools.md) are listed apart.
+
+**It cannot run a record's checks.** A reverted field and a colleague's later one may together fail the constructor, and the object is then unreadable until `undo`. That is a known issue.
+
 **The names of a save's edits** have a field of their own in the commit's record, which the simulation's audit checks. Before that, commit `2fabd62a` made them the message of a save that had none. It went in without a run of the simulation, whose checker knows each message, and a third of the seeds failed. It was taken out, since it also changes what a program of 0.6.0 reads.
 
 **The object page searches by key** in the browser, since a node knows no types. That repeats the encoding of keys in `tables.js`, and `ObjectPagesTest` holds it against real indexes. Times are left to `keelson query`, since their spellings need Java's parsers.

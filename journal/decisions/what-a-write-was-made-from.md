@@ -65,4 +65,6 @@ So a `modify` keeps 0.6.0's check: it clashes if the object has changed since th
 
 The library cannot check a value from outside the session, one that a `modify` takes from elsewhere, or a plain `put` that undoes the session's own later edit.
 
-`valueIn` of an edit that has been saved or discarded counts as a display of unknown age, so each later plain `put` of that object clashes, even with no colleague. To date it, the edit would have to keep all of the session's later saves in memory.
+`valueIn` of a saved or discarded edit used to count as a display of unknown age, so each later plain `put` of that object clashed. Now the edit keeps the versions that it was made from, and the session its last 16,000 saved writes, which tell whether a colleague came between. Letting the edit hold the chain of later saves would have kept them all alive for a program's undo list. An older edit, or one of another session or history, is still of unknown age.
+
+After a restore or a take-over, all that was shown counts as changed. To tell better, the session would need a digest of each displayed value, in its file too, and every redraw would pay for that. It stays a known issue.
