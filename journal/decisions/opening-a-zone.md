@@ -50,7 +50,7 @@ At 240 ms, through a proxy that does not limit bandwidth. Cells are waits and se
 | 20 boxes in a row | 14, 3.9–4.2 | **24, 6.2** | 289–292, 72–78 | 48, 12.4 |
 | 20 keys in a row | 6–7, 1.9–2.6 | **19, 5.0** | 20–23, 5.8–7.9 | **32, 8.2** |
 
-Earlier runs of the 20 zones by one box took up to 3.2 s. The three cells in bold were slower than before, which the next section cures.
+Earlier runs of the 20 zones by one box took up to 3.2 s. The three cells in bold were slower than before, and the next section is about them.
 
 **Not measured:** what fetching single nodes without guesses does to the `tool` workload by itself. The only pair of runs, on saturated cores and at unequal rates, gave 2.4 waits and 74 kB a transaction with guesses, and 2.8 and 93 kB without.
 
@@ -58,7 +58,7 @@ Earlier runs of the 20 zones by one box took up to 3.2 s. The three cells in bol
 
 The guesses of 0.6.0 brought all of a small index with the first query, and the upper levels of a large one. Without them each query of a loop waited for its own nodes. It was worse than the table above shows: look-ups in separate transactions never reached the eight misses, and took up to 13 times as many waits.
 
-`WholeLevels` is the cure, for clients at 18 ms or more. A client's first query of an index still fetches only its own nodes. A later one that has to wait takes along whole levels, from the top. Each wait for a node earns what a link of 50 Mbit/s would have carried meanwhile, and a level comes once that pays for it. So on such a link the extra bytes never take longer than the waits already have. A level of over 16 MiB, or an eighth of the cache, never comes.
+`WholeLevels` is the cure, for clients at 18 ms or more. A client's first query of an index still fetches only its own nodes. A later one that has to wait takes along whole levels, from the top. Each wait for a node earns what a link of 50 Mbit/s would have carried meanwhile, and a level comes once that pays for it. So on such a link the extra bytes never take longer than the waits already have. A level of over 32 MiB, or an eighth of the cache, never comes.
 
 Cells are waits and megabytes at 240 ms. Release 0.6.0 and the present ran alternately three times, and the middle column once. Each wait is a quarter of a second.
 
@@ -77,15 +77,15 @@ Cells are waits and megabytes at 240 ms. Release 0.6.0 and the present ran alter
 | | The same in 20 transactions | 3, 18 | 39, 0.03 | **5**, 0.9 |
 | | 100 tags | 7–11, 20–22 | 15, 20 | 5, 0.9 |
 | 1,209,000 | 20 boxes | about 290 | 48, 23 | 27, 26 |
-| | 20 keys | 22–26, 22 | 32, 21 | 25, 3.0 |
+| | 20 keys | 22–26, 22 | 32, 21 | 17, 9.0 |
 | | 2 tags | 6, 10 | 7, 0.01 | **7**, 0.9 |
-| | 20 tags | 21, 12 | 21, 8.0 | **25**, 9.5 |
-| | The same in 20 transactions | 20, 12 | 60, 0.05 | **27**, 0.9 |
-| | 100 tags | 43–48, 11–15 | 60, 17 | **65**, 20 |
+| | 20 tags | 21, 12 | 21, 8.0 | 20–21, 19 |
+| | The same in 20 transactions | 20, 12 | 60, 0.05 | 19, 12 |
+| | 100 tags | 43–48, 11–15 | 60, 17 | 17, 18 |
 
-The cells in bold still wait more than 0.6.0. One or two waits, once for each index and client, are the price of an exact first query: the second must go down the levels again. The proxy does not limit bandwidth, which favours 0.6.0. At 50 Mbit/s, 10 MB take as long as seven waits.
+The cells in bold still wait once or twice more than 0.6.0, once for each index and client. That is the price of an exact first query: the second must go down the levels again. The 20 keys of the small ship wait as often, and took 2.2–2.4 s against 2.0–2.1. An iterator over a box there waits 8 times against 7. The proxy does not limit bandwidth, which favours 0.6.0. At 50 Mbit/s, 10 MB take as long as seven waits.
 
-**A cap of 32 MiB** takes in the leaves of the large ship's key indexes. In three runs the 20 keys then took 17 waits and 9 MB, the 20 tags 20–21 and 19 MB, those in separate transactions 19 and 12 MB, and the 100 tags 17 and 18 MB. It came after the release's figures were fixed, and is kept as [a diff](opening-a-zone-wider-levels.diff).
+**The cap was 16 MiB at first,** which left out the leaves of the large ship's key indexes. Its 20 keys then took 25 waits, the 20 tags 25, those in separate transactions 27, and the 100 tags 65. The table's rows for the large ship are three later runs with the present cap, and the others do not reach either cap.
 
 Judged by reasoning:
 
@@ -95,11 +95,11 @@ Judged by reasoning:
 | Take along a node's neighbours | In a huge index every miss would cost a megabyte for ever. Whole levels come once |
 | Take levels along with the first query | One look-up would fetch 100 times what it reads |
 
-**A wrong guess.** I first priced every node at 3 KiB. Those of a key index are a third of that or less, so the price now comes from the level's cached nodes.
+**A wrong guess.** I first priced every node at 3 KiB. Those of a key index are about a third of that, so the price now comes from the level's cached nodes.
 
 ## Python
 
-Its queries were iterators, so a box took six rounds, most with a wait for branches and one for leaves. `list`, `sorted` and `get_all` ask an iterator for `__length_hint__` before they read it to the end, so the package passes that on, as `forEachRemaining` does in Java.
+Its queries were iterators, so a box took six or seven rounds, most with a wait for branches and one for leaves. `list`, `sorted` and `get_all` ask an iterator for `__length_hint__` before they read it to the end, so the package passes that on, as `forEachRemaining` does in Java.
 
 | 8,060 of 1,209,000 parts by box, at 240 ms | Waits | Seconds |
 |---|---|---|

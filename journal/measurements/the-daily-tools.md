@@ -16,7 +16,7 @@ The three commands are not in the simulation, so they meet no partition or lost 
 
 [Recent views](../decisions/recent-views.md) and [cold queries](../decisions/opening-a-zone.md) have their own tables, for Java and Python.
 
-The commands ran once each, on four cores that they shared with three nodes, on a machine with a load of 100 or more. So these are upper bounds. Each is the whole command in seconds, and `roots` shows what starting and connecting take.
+The commands ran once each, on four cores that they shared with three nodes, on a machine with a load of about 100. So these are upper bounds. Each is the whole command in seconds, and `roots` shows what starting and connecting take.
 
 | | 8,060 parts, near | at 240 ms | 1,209,000 parts, near | at 240 ms | The same, after the changes below |
 |---|---|---|---|---|---|

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WholeLevels {
   /** The changes to a larger level would keep the link busy. */
-  private static final int MOST_BYTES = 16 << 20;
+  private static final int MOST_BYTES = 32 << 20;
 
   /** For a level of which no node is cached. */
   private static final int USUAL_NODE_BYTES = 2 << 10;
@@ -26,7 +26,7 @@ final class WholeLevels {
   private static final int OVERHEAD_BYTES = 64;
 
   private static final int SAMPLES = 16;
-  private static final int MOST_NODES = 1 << 15;
+  private static final int MOST_NODES = 1 << 16;
   private static final int CACHE_SHARE = 8;
 
   private record Level(List<Long> nodes, boolean hasBranches) {}
