@@ -91,8 +91,7 @@ class DamagedFolderTest {
 
   /** The node then serves the baseline beside one that has lost its disk. */
   private void assertRepaired() throws IOException {
-    awaitLogged("Node 1 is repaired");
-    assertThat(data.resolve("damaged")).doesNotExist();
+    awaitLogged("Node 1 copies all its data");
     cluster.awaitReady(Clusters.PATIENCE);
     cluster.stop(2);
     Files.move(cluster.dataFolder(2), scratch.resolve("lost"));
@@ -105,6 +104,7 @@ class DamagedFolderTest {
       db.read(view -> view.getMany(objects.keySet().stream().mapToLong(id -> id).toArray()))
           .forEach(value -> assertThat(value).hasSize(1));
     }
+    assertThat(data.resolve("damaged/store")).isNotEmptyDirectory();
   }
 
   private void awaitLogged(String text) {

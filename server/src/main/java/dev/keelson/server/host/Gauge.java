@@ -81,6 +81,7 @@ public enum Gauge implements Metric {
   DISK_FREE_BYTES("Bytes of disk that are free for this node."),
   DISK_SPARE_BYTES("Bytes of further data that would fit before the disk counts as full."),
   DISK_UNREADABLE_FILES("Files with a read error that has neither passed nor lasted a minute."),
+  DAMAGED_FILES_KEPT("1 while the files that a repair has set aside are in the data folder."),
   DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
   DISK_FULL("1 while the disk counts as full, and otherwise 0."),
   CANNOT_RETIRE(

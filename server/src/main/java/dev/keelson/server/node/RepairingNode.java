@@ -24,7 +24,10 @@ import org.slf4j.LoggerFactory;
  * Runs a {@link Node}, and repairs damage that it cannot mend in place, such as in its log or an
  * index. If the other nodes have everything, the folder's files are set aside, and the node starts
  * again on an empty disk. Like any such node, it neither votes nor counts until it has caught up
- * (I9). The old files are deleted once it has.
+ * (I9).
+ *
+ * <p>Only an operator deletes the old files. The cluster may have gone on without this node's last
+ * commits, as after a take-over, and a node that cannot read its log cannot tell.
  */
 public final class RepairingNode {
   private static final Logger LOG = LoggerFactory.getLogger(RepairingNode.class);
@@ -105,9 +108,7 @@ public final class RepairingNode {
     CountDownLatch closed = new CountDownLatch(1);
     try (Node running = Node.start(config, settings, failure -> onHalt(failure, closed))) {
       while (adopt(running) && !running.stopsWithin(POLL)) {
-        if (files.areKept()) {
-          deleteOldFilesIfReplaced();
-        } else if (running.damagedIndex() instanceof UnusableFolderException damage
+        if (running.damagedIndex() instanceof UnusableFolderException damage
             && objection(true).isEmpty()) {
           running.stopInOrder();
           if (running.awaitStop().isEmpty()) {
@@ -160,7 +161,7 @@ public final class RepairingNode {
       return false;
     }
     LOG.warn(
-        "Node {} copies all its data from the others, and keeps its old files in {} until then. Check its disk",
+        "Node {} copies all its data from the others, and keeps its old files in {}. Check its disk",
         config.node(),
         files.path());
     return true;
@@ -212,19 +213,6 @@ public final class RepairingNode {
     return isThisNode
         ? Dispensable.objection(health, config.node())
         : Optional.of("the cluster has this node elsewhere, or has removed it");
-  }
-
-  private void deleteOldFilesIfReplaced() {
-    if (poll() instanceof Health health
-        && health.node(config.node()).filter(Dispensable::isWhole).isPresent()
-        && Dispensable.objection(health, config.node()).isEmpty()) {
-      try {
-        files.delete();
-        LOG.info("Node {} is repaired, and has deleted {}", config.node(), files.path());
-      } catch (IOException e) {
-        LOG.warn("Cannot delete {}: {}", files.path(), e.toString());
-      }
-    }
   }
 
   /** Null unless a node of the folder's database answers. */

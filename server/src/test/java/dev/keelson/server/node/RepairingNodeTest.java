@@ -64,8 +64,18 @@ class RepairingNodeTest {
   }
 
   @Test
-  void theNodeIsRefilledAndThenDeletesItsOldFiles() throws Exception {
+  void theNodeIsRefilledAndKeepsItsOldFiles() throws Exception {
     assertRepairs();
+  }
+
+  @Test
+  void theClusterIsHealthyOnceTheOperatorHasTakenTheOldFilesAway() throws Exception {
+    whileRunning(
+        () -> {
+          awaitRefill();
+          Files.move(data.resolve("damaged"), folder.resolve("kept"));
+          Puppet.await(() -> health().isHealthy());
+        });
   }
 
   @Test
@@ -120,7 +130,7 @@ class RepairingNodeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"damaged/keelson-node", "quarantined", "retired"})
-  void nothingMovesAfterAnUnfinishedRepairOrInABarredFolder(String note) throws IOException {
+  void nothingMovesBesideAnEarlierRepairsFilesOrInABarredFolder(String note) throws IOException {
     Files.createDirectories(data.resolve(note).getParent());
     Files.writeString(data.resolve(note), "");
 
@@ -129,7 +139,19 @@ class RepairingNodeTest {
 
   private void assertRepairs() throws Exception {
     whileRunning(
-        () -> Puppet.await(() -> health().isHealthy() && Files.notExists(data.resolve("damaged"))));
+        () -> {
+          awaitRefill();
+          for (int poll = 0; poll < 50; poll++) {
+            assertThat(health().summary()).contains("Node 1", "`damaged`");
+            Thread.sleep(100);
+          }
+        });
+    assertThat(data.resolve("damaged/store/checkpoint")).hasContent("not a checkpoint");
+    assertThat(data.resolve("damaged/log/mark")).exists();
+  }
+
+  private void awaitRefill() throws InterruptedException {
+    Puppet.await(() -> health().settled() && health().summary().contains("`damaged`"));
   }
 
   private void assertRefuses(NodeConfig settings) {

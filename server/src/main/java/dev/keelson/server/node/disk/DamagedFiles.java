@@ -1,19 +1,14 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.server.node.disk.io.Device;
-import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.Space;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * Keeps the files of a damaged data folder while its node copies everything anew. They lie inside
+ * Keeps the files of a damaged data folder whose node has copied everything anew. They lie inside
  * the folder, which may be a mount point, and form a folder that {@code keelson salvage} can read.
  */
 public final class DamagedFiles {
@@ -41,7 +36,7 @@ public final class DamagedFiles {
   /** Why the data folder's files should stay where they are. */
   public Optional<String> objection() throws IOException {
     if (areKept()) {
-      return Optional.of("the last repair has not ended, so the disk may be failing");
+      return Optional.of(path + " still holds the files of an earlier repair");
     }
     Device device = new Device(settings.folder());
     long usedBytes = Space.sizeOf(settings.folder(), Set.of());
@@ -55,21 +50,5 @@ public final class DamagedFiles {
   /** Leaves the data folder unused. Its node must have stopped. */
   public void setAside() throws IOException {
     DataFolder.setAside(settings.folder());
-  }
-
-  /** The marker goes last, so that {@link #areKept} holds until all is gone. */
-  public void delete() throws IOException {
-    Path marker = DataFolder.markerIn(path);
-    List<Path> contents;
-    try (Stream<Path> all = Files.walk(path)) {
-      contents =
-          all.skip(1).filter(one -> !one.equals(marker)).sorted(Comparator.reverseOrder()).toList();
-    }
-    for (Path one : contents) {
-      Files.delete(one);
-    }
-    DurableFiles.sync(path);
-    Files.delete(marker);
-    Files.delete(path);
   }
 }

@@ -367,7 +367,7 @@ final class DataFolder implements Closeable {
     return new UnusableFolderException(path + " is in use by a running node");
   }
 
-  static Path markerIn(Path path) {
+  private static Path markerIn(Path path) {
     return path.resolve("keelson-node");
   }
 

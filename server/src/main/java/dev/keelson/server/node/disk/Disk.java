@@ -97,6 +97,7 @@ public final class Disk implements Closeable {
   private volatile Space space;
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
   private volatile List<Measure> storeGauges = List.of();
+  private volatile boolean keepsDamagedFiles;
   private volatile long joinedDatabase;
   private volatile List<String> peers = List.of();
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
@@ -311,6 +312,7 @@ public final class Disk implements Closeable {
     gauges.add(Gauge.DISK_SPARE_BYTES.of(space().spareBytes()));
     gauges.add(Gauge.DISK_WRITES_REFUSED.of(FullDisk.waitingWrites()));
     gauges.add(Gauge.DISK_UNREADABLE_FILES.of(store.reads().failingFiles()));
+    gauges.add(Gauge.DAMAGED_FILES_KEPT.of(keepsDamagedFiles ? 1 : 0));
     gauges.add(Gauge.DISK_FULL.of(space().isFull() ? 1 : 0));
     return gauges;
   }
@@ -486,6 +488,7 @@ public final class Disk implements Closeable {
       }
       wasFull = full;
       storeGauges = store.gauges();
+      keepsDamagedFiles = new DamagedFiles(settings).areKept();
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
         if (!peers.isEmpty()) {

@@ -19,18 +19,20 @@ public final class Dispensable {
     if (own.stream().anyMatch(shard -> shard.replicas().size() < 3)) {
       return Optional.of("it has a shard with fewer than three copies");
     }
+    boolean isMirror = health.node(node).filter(Health.Member::mirror).isPresent();
     return health.nodes().stream()
         .filter(other -> other.node() != node && !isWhole(other))
         .filter(
             other ->
                 other.voter()
+                    || (isMirror && other.mirror())
                     || own.stream().anyMatch(shard -> shard.replicas().contains(other.node())))
         .findFirst()
         .map(other -> "node %s is down, catching up or damaged too".formatted(other.node()));
   }
 
   /** Whether it counts, has all its history, and knows of no damage. */
-  public static boolean isWhole(Health.Member member) {
+  private static boolean isWhole(Health.Member member) {
     return member.up()
         && member.waiting().isEmpty()
         && Stream.of(

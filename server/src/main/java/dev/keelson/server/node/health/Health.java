@@ -111,6 +111,10 @@ public record Health(
       return measures.getOrDefault("disk_unreadable_files", 0L) > 0;
     }
 
+    private boolean keepsDamagedFiles() {
+      return measures.getOrDefault("damaged_files_kept", 0L) > 0;
+    }
+
     private boolean lacksRoomFor(NodeStatus.Shard shard) {
       return measures.getOrDefault("disk_spare_bytes", Long.MAX_VALUE) <= shard.bytes();
     }
@@ -306,6 +310,7 @@ public record Health(
       activity.addAll(activity(mirrors, view.mirrorShards()));
       nodes.addAll(mirrors);
     }
+    nodes.stream().filter(Member::keepsDamagedFiles).map(Health::repair).forEach(problems::add);
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state = problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
     if (!led || isSuspended || !stranded.isEmpty() || !full.isEmpty()) {
@@ -336,6 +341,13 @@ public record Health(
 
   private static String failedReads(Member member) {
     return "Node %d cannot read some files on its disk, which its log names. Reads that no other replica can answer fail."
+        .formatted(member.node);
+  }
+
+  private static String repair(Member member) {
+    return ("Node %d has started afresh after damage, and keeps its old files in `damaged` inside its data folder."
+            + " Check its disk, and once it has caught up, move that folder away or delete it."
+            + " After a take-over or `vouch` it may be the only copy of lost commits.")
         .formatted(member.node);
   }
 
