@@ -31,12 +31,16 @@ _CHECKED_A_CALL = 32
 class View:
     """One consistent snapshot. It ends with its body. What it gave may be kept."""
 
-    def __init__(self, run: Run, copies: Copies, *, is_past: bool = False) -> None:
+    def __init__(
+        self, run: Run, copies: Copies, queried: set[object], *, is_past: bool = False
+    ) -> None:
         self._misleading: dict[int, set[str]] | None = {} if is_past else None
         """Nobody can mend a member of the past. It is given, and these fields are then refused."""
         self._copies = copies
         self._made: Held = {}
+        self._queried = queried
         self._call = run.call
+        self._before_commit = run.before_commit
         self._index_changes: Counter[int] = Counter()
         self._new_cursors = itertools.count()
         self._free_cursors: list[int] = []
@@ -67,6 +71,7 @@ class View:
         """The members that it finds now. Later writes do not change them.
 
         They are read in growing batches as they are consumed, which must be inside the body.
+        `list`, `sorted` and `get_all` fetch them together, which saves round trips.
         """
         return checked(query, Query)._run(self)
 
@@ -127,7 +132,7 @@ class View:
         self, refs: Iterable[Ref[T]], batch: int = _BATCH_OBJECTS
     ) -> Iterator[tuple[Ref[T], Copy | None]]:
         """Holds one answer of the bridge at a time, which stops at a few megabytes."""
-        refs = [checked(ref, Ref) for ref in refs]
+        refs = [checked(ref, Ref) for ref in list(refs)]  # So a query is read at once.
         done = 0
         while done < len(refs):
             some = refs[done : done + batch]

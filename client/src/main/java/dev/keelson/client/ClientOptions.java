@@ -111,7 +111,8 @@ public record ClientOptions(
    * <p>The file is saved every 2 s, or up to every 30 s if it has over 40,000 pages or values are
    * still arriving. If it holds up to 32 MiB, {@code connect} waits up to 3 s for it to be
    * validated. A larger one, or one that is not loaded after half of the timeout, is loaded and
-   * validated in the background, and {@code close} finishes that while the cluster answers.
+   * validated in the background, and {@code close} finishes that while the cluster answers. The
+   * first commit or edit online waits for it too, for half of its timeout at most.
    *
    * <ul>
    *   <li>If the file holds objects and no node answers within 3 s, the client starts offline, and
@@ -157,6 +158,8 @@ public record ClientOptions(
   /**
    * Names the area for new objects that have no neighbour, for copies and imports, and for all that
    * offline edits create. Without it, such an object goes to the area that its transaction changes.
+   * That is refused if it changes several, or an area and also something outside. An edit or an
+   * open transaction cannot be run again, so it must have read mostly that area before it creates.
    */
   public ClientOptions withArea(String area) {
     return new ClientOptions(

@@ -6,17 +6,22 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.protocol.TakeOver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -42,6 +47,10 @@ public final class SheetChanges {
   /** Likewise what stands for an empty cell: null, or an empty text. */
   private final Map<Field, Set<JsonNode>> blanks = new HashMap<>();
 
+  /** The texts and whole numbers that the classes are thus known to accept. */
+  private final Map<Field, Set<String>> tried = new HashMap<>();
+
+  private final Map<String, SequencedSet<JsonNode>> untried = new LinkedHashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
 
@@ -56,6 +65,7 @@ public final class SheetChanges {
                 throw new CommandException("The file was written from another database.");
               }
               try (Snapshot then = snapshotFor(db, commit)) {
+                refuseIfLost(db, commit);
                 lines.stream()
                     .gather(Gatherers.windowFixed(FETCHED_TOGETHER))
                     .forEach(some -> compare(some, then));
@@ -67,6 +77,14 @@ public final class SheetChanges {
 
   public List<Change> changes() {
     return changes;
+  }
+
+  /**
+   * By column, the new values that its class may not accept: texts and whole numbers that no object
+   * of the type in the file has, apart from those that fit a byte.
+   */
+  public Map<String, SequencedSet<JsonNode>> untriedValues() {
+    return untried;
   }
 
   /** Why rows cannot be stored. If there is any, nothing may be. */
@@ -100,6 +118,15 @@ public final class SheetChanges {
     }
   }
 
+  /** An object's version may then be old, and still not be the one that the sheet was given. */
+  private static void refuseIfLost(Keelson db, long commit) {
+    if (TakeOver.thatLost(commit, ((Client) db.raw()).session.takeOvers()) != null) {
+      throw new CommandException(
+          "The file was written at commit %d, which a take-over has lost. Query again."
+              .formatted(commit));
+    }
+  }
+
   private void compare(List<Sheet.Line> lines, View then) {
     then.prefetch(lines.stream().mapToLong(Sheet.Line::id).toArray());
     for (Sheet.Line line : lines) {
@@ -123,6 +150,9 @@ public final class SheetChanges {
       if (!isEmpty(given)) {
         models.putIfAbsent(field, given);
       }
+      if (mayNotFit(given)) {
+        tried.computeIfAbsent(field, _ -> new HashSet<>()).add(given.asText());
+      }
       if (given.isNull() || "".equals(given.textValue())) {
         blanks.computeIfAbsent(field, _ -> new HashSet<>()).add(given);
       }
@@ -145,6 +175,12 @@ public final class SheetChanges {
           throw new Cell.MisfitException("the object lacks the record that would hold it");
         }
         changes.add(new Change(row.line.number(), row.line.id(), column.name(), from, to));
+        if (mayNotFit(to)
+            && !tried
+                .getOrDefault(new Field(row.value.type(), i), Set.of())
+                .contains(to.asText())) {
+          untried.computeIfAbsent(column.name(), _ -> new LinkedHashSet<>()).add(to);
+        }
       } catch (Cell.MisfitException e) {
         refusals.add(
             "Row %d, %s: \"%.80s\" cannot be stored, since %s."
@@ -176,6 +212,11 @@ public final class SheetChanges {
 
   private Cell cell(Sheet.Line line, int column) {
     return new Cell(line.cells().get(column), sheet.decimalSign());
+  }
+
+  private static boolean mayNotFit(JsonNode value) {
+    return value.isTextual()
+        || (value.isIntegralNumber() && value.longValue() != (byte) value.longValue());
   }
 
   private static boolean isEmpty(JsonNode value) {

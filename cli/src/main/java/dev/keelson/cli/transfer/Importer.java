@@ -210,7 +210,7 @@ public final class Importer {
     List<Database> connections = new ArrayList<>(List.of(database));
     try {
       while (cluster != null && connections.size() < wanted) {
-        connections.add(Database.connect(cluster));
+        connections.add(Client.connectAsOperator(cluster));
       }
       loader.storeFrom(first, connections);
     } finally {

@@ -234,6 +234,40 @@ class SecondSiteTest {
   }
 
   @Test
+  void mirrorsOfAMainSiteThatWasRolledBackSaySoAndCanTakeOver() {
+    addSecondSite();
+    List<Disk> old = yard.stream().map(node -> node.disk().afterPowerCut(world)).toList();
+    long confirmed = ann.increment(counter);
+    awaitSecondSite(ann, confirmed);
+    world.run(SECONDS);
+    close(ann);
+    yard.forEach(Machine::crash);
+    for (int i = 0; i < yard.size(); i++) {
+      yard.get(i).replaceDisk(old.get(i));
+    }
+    yard.forEach(Machine::start);
+    User bob = connect(options -> options);
+    bob.increment(counter);
+    bob.increment(counter);
+    world.run(30 * SECONDS);
+
+    assertThat(sites.second())
+        .allSatisfy(
+            mirror -> assertThat(mirror.status().waiting().getFirst()).contains("rolled back"));
+    assertThat(sites.measure("mirror_ready")).isZero();
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Objection.class);
+
+    yard.forEach(Machine::crash);
+
+    assertThat(sites.takeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Ready.class,
+            plan -> assertThat(plan.candidate().held().commit()).isEqualTo(confirmed));
+    assertThat(connect(options -> options).read(counter)).isOne();
+    assertThat(bob.read(counter)).isOne();
+  }
+
+  @Test
   void aTakeOverNeedsNoAbsentMirrorWhileTheOthersHaveKeptRunning() {
     addSecondSite();
     awaitSecondSite(ann, ann.increment(counter));
@@ -754,9 +788,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It names the author of the version that the database has, as any clash does",
-      withExceptions = AssertionError.class)
   void aClashOverALostValueBlamesNoSurvivingCommit() {
     addSecondSite();
     Path file = folder.resolve("session");
@@ -778,10 +809,14 @@ class SecondSiteTest {
         ann.call(
             db -> {
               try (EditingSession session = db.edit(file)) {
+                assertThatExceptionOfType(ConflictException.class)
+                    .isThrownBy(session::save)
+                    .withMessageContaining("a take-over or a restore has lost");
                 return session.clashes();
               }
             });
     assertThat(clashes.getFirst().author()).isEmpty();
+    assertThat(clashes.getFirst().toString()).endsWith("a take-over or a restore has lost");
   }
 
   @Test

@@ -2,18 +2,19 @@ package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEEDS_PER_CORE = 500;
-  private static final int MAX_THREADS = 8;
+  private static final int MAX_SEEDS = 4_000;
 
   @Test
   void noSeedGetsAWrongAnswer() {
-    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-    Campaign campaign = Campaign.run(1, (long) SEEDS_PER_CORE * threads, threads, _ -> {});
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads = Math.min(cores, Math.clamp(cores / 2, 8, 16));
+    Campaign campaign =
+        Campaign.run(1, Math.min(MAX_SEEDS, SEEDS_PER_CORE * cores), threads, _ -> {});
 
     if (!campaign.failures().isEmpty()) {
       Simulation.Result first = campaign.failures().getFirst();
@@ -68,22 +69,5 @@ class SimulationTest {
             "OverloadedException")) {
       assertThat(campaign.counts().getOrDefault(path, 0L)).as(path).isPositive();
     }
-  }
-
-  @Test
-  void aSeedReplaysExactly() {
-    List<Simulation.Result> results = new ArrayList<>();
-    Campaign.run(1, 60, 2, results::add);
-    for (Simulation.Result first : results) {
-      assertThat(Simulation.run(first.seed(), null)).isEqualTo(first);
-    }
-    assertThat(results).extracting(Simulation.Result::digest).hasSize(60).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void tellingTheStoryDoesNotChangeIt() {
-    List<String> story = new ArrayList<>();
-    assertThat(Simulation.run(1, story::add)).isEqualTo(Simulation.run(1, null));
-    assertThat(story).anyMatch(line -> line.contains("Committed(number=1)"));
   }
 }

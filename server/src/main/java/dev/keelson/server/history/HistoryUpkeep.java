@@ -1,7 +1,9 @@
 package dev.keelson.server.history;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.history.ShardHistory.Mending;
 import dev.keelson.server.host.Gauge;
+import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -59,7 +61,7 @@ public final class HistoryUpkeep {
    */
   public HistoryUpkeep(
       CoreContext context,
-      LedgerView feed,
+      Feed feed,
       History history,
       List<PinHold> inherited,
       HistorySources peers,
@@ -74,7 +76,8 @@ public final class HistoryUpkeep {
     merger = new FileMerger(context, history);
     scrubber = new HistoryScrubber(context, history);
     backfill =
-        new Backfill(new Fetch.Setting(context, history, retention, this::pins, peers), applied);
+        new Backfill(
+            new Fetch.Setting(context, feed, history, retention, this::pins, peers), applied);
     reads = new HistoryReads(context, feed, history, served);
   }
 
@@ -91,7 +94,35 @@ public final class HistoryUpkeep {
     scrubber.tick();
     if (isCurrent) {
       backfill.tick(isCatchingUp);
+      reviewMending();
     }
+  }
+
+  /**
+   * Whether this disk has a shard's history and baselines, and the commit log. What no peer has, or
+   * what the disk has had no room for, is excused, but no baseline that a peer has.
+   */
+  public boolean isMended(int shard) {
+    return history.shard(shard).mending == Mending.DONE
+        && history.shard(CommitLog.SHARD).mending == Mending.DONE;
+  }
+
+  private void reviewMending() {
+    boolean isMirror = feed.ledger().topology().isMirror(context.node());
+    for (ShardHistory shard : history.shards()) {
+      if (shard.mending == Mending.NEEDED && backfill.hasFinished(shard)) {
+        shard.mending = Mending.FETCHED;
+      }
+      if (shard.mending == Mending.FETCHED && isMirror && !backfill.isFetching()) {
+        history.requestCheckpoint();
+      }
+    }
+  }
+
+  private void advanceMending(Mending from, Mending to) {
+    history.shards().stream()
+        .filter(shard -> shard.mending == from)
+        .forEach(shard -> shard.mending = to);
   }
 
   public void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
@@ -110,8 +141,10 @@ public final class HistoryUpkeep {
     Runnable fetchesSaved = backfill.afterCheckpoint();
     long serial = kept().lastSerial();
     cutBaseline = serial;
+    advanceMending(Mending.FETCHED, Mending.SAVING);
     return () -> {
       fetchesSaved.run();
+      advanceMending(Mending.SAVING, Mending.DONE);
       storedBaseline = serial;
     };
   }

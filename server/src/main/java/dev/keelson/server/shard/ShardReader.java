@@ -65,6 +65,9 @@ public final class ShardReader implements HistorySources {
 
     /** Whether a node of this site has nothing as late as what this one has applied. */
     boolean isLeftBehind(int node);
+
+    /** Whether another node of this site is silent, or has yet to get all of a shard itself. */
+    boolean mayLack(int node, int shard);
   }
 
   private final AgentContext context;
@@ -110,7 +113,7 @@ public final class ShardReader implements HistorySources {
 
   @Override
   public void readWithout(
-      List<Integer> unasked, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
+      List<Integer> unasked, int shard, Query query, Consumer<ReadResult> then) {
     start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
   }
 
@@ -191,16 +194,21 @@ public final class ShardReader implements HistorySources {
       List<Integer> unasked,
       Consumer<ReadResult> then) {
     Topology topology = feed.ledger().topology();
-    List<Integer> nodes = holders(topology, shard, query);
+    List<Integer> nodes = holders(topology, shard);
     if (mirror != null && topology.hasMirrors()) {
       if (query instanceof PeerMessage.RangeAt && mirror.isAtThisSite(shard)) {
         nodes.clear();
       }
-      nodes.addAll(0, holders(topology.mirrors(), shard, query));
+      nodes.addAll(0, holders(topology.mirrors(), shard));
       nodes.removeIf(mirror::isLeftBehind);
+      if (query instanceof PeerMessage.Past && shard != CommitLog.SHARD) {
+        // It may be waiting for this node, which would wait for its word that a baseline is gone.
+        MirrorSources site = mirror;
+        nodes.removeIf(node -> site.mayLack(node, shard));
+      }
     } else if (shard == CommitLog.SHARD && topology.hasMirrors() && isOfThisEra(query)) {
       // While a switch-over moves the votes, a commit's record may reach only the old site.
-      nodes.addAll(holders(topology.mirrors(), shard, query));
+      nodes.addAll(holders(topology.mirrors(), shard));
     }
     nodes.removeAll(unasked);
     Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
@@ -227,7 +235,7 @@ public final class ShardReader implements HistorySources {
   }
 
   /** Those of one site, the best first. */
-  private List<Integer> holders(Topology site, int shard, Query query) {
+  private List<Integer> holders(Topology site, int shard) {
     Topology.Placement placement = shard == CommitLog.SHARD ? null : site.shards().get(shard);
     List<Integer> nodes =
         new ArrayList<>(
@@ -237,9 +245,6 @@ public final class ShardReader implements HistorySources {
     Collections.rotate(nodes, rotation++);
     if (placement != null) {
       nodes.addAll(placement.formerReplicas());
-      if (query instanceof PeerMessage.Exactly) {
-        nodes.removeAll(placement.donors()); // The replicas have checkpointed all their writes.
-      }
     }
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));

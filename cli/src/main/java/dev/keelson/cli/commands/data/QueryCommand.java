@@ -14,7 +14,6 @@ import dev.keelson.cli.tables.Sheet;
 import dev.keelson.cli.tables.TableSearch;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.cli.transfer.UnfinishedRestore;
-import dev.keelson.client.History;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
@@ -29,12 +28,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Lists a table's members. */
 @Command(
@@ -87,7 +89,7 @@ public final class QueryCommand extends Subcommand {
       paramLabel = "WHEN",
       converter = Moment.Converter.class,
       description = "As they were at " + Moment.FORMS + ".")
-  private Moment at = new Moment(History::newest);
+  private @Nullable Moment at;
 
   @Option(names = "--json", description = "Print one JSON object a member.")
   private boolean json;
@@ -102,6 +104,7 @@ public final class QueryCommand extends Subcommand {
   private boolean hasDecimalComma;
 
   @Mixin private ConnectionOptions connection;
+  @Spec private CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -112,19 +115,22 @@ public final class QueryCommand extends Subcommand {
       throw misuse("Search by one of a key, a range and a box");
     } else if (json && csv != null) {
       throw misuse("Give either --json or --csv");
+    } else if (repeatsAField()) {
+      throw misuse("Give one value for each field");
     } else if (limit < 0) {
       throw misuse("--limit must be 0 or more");
     }
     try (Keelson db = Keelson.of(connection.connect())) {
       UnfinishedRestore.refuse(db.raw());
-      long commit = at.commitIn(db.raw().history());
-      try (ObjectSnapshot view = db.history().asOf(commit)) {
-        long[] ids =
+      try (ObjectSnapshot view =
+          at == null ? db.snapshot() : db.history().asOf(at.commitIn(db.raw().history()))) {
+        long commit = view.raw().commitNumber();
+        LongStream found =
             search(new TableSearch(view, ObjectNames.idOf(view.raw(), start), path))
                 .mapToLong(Ref::id)
-                .distinct()
-                .limit(limit)
-                .toArray();
+                .distinct();
+        // A stream that cannot end early fetches its index in fewer round trips.
+        long[] ids = (limit == Long.MAX_VALUE ? found : found.limit(limit)).toArray();
         Rows rows = new Rows(view.raw(), ids, select.stream().distinct().map(Column::new).toList());
         if (csv != null) {
           writeSheet(rows, commit, csv);
@@ -139,6 +145,14 @@ public final class QueryCommand extends Subcommand {
       }
     }
     return 0;
+  }
+
+  /** The later value has then silently replaced the earlier one. */
+  private boolean repeatsAField() {
+    return Stream.of("--key", "--from", "--to")
+        .map(command::findOption)
+        .anyMatch(
+            option -> option.originalStringValues().size() > option.<Map<?, ?>>getValue().size());
   }
 
   private Stream<Ref<Document>> search(TableSearch table) {

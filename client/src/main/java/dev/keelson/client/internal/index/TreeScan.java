@@ -29,6 +29,7 @@ public final class TreeScan implements Entries.Scan {
   private long changesSeen;
   private @Nullable Lookahead lookahead;
   private boolean readsToTheEnd;
+  private boolean skips;
   private LongConsumer nodeListener = id -> {};
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
@@ -48,13 +49,24 @@ public final class TreeScan implements Entries.Scan {
     if (changesSeen > 0 && low < high) {
       tree.checkOpen(); // The leaf at hand may have entries that were never committed.
     }
-    while (low == high) {
+    for (skipInLeaf(); low == high; skipInLeaf()) {
       if (rest.isEmpty()) {
         return null;
       }
       nextLeaf();
     }
     return take();
+  }
+
+  /** Most of a search's skips land in the same leaf, and need no way down from the root. */
+  private void skipInLeaf() {
+    while (skips && low < high) {
+      Object wanted = range.nextWanted(leaf.key(low));
+      if (wanted.equals(leaf.key(low))) {
+        return;
+      }
+      low = Math.min(high, leaf.ceiling(wanted));
+    }
   }
 
   @Override
@@ -77,7 +89,13 @@ public final class TreeScan implements Entries.Scan {
     readsToTheEnd = true;
   }
 
-  private Node load(long id) {
+  @Override
+  public void leaveOutUnwanted() {
+    skips = ascending && range.skips();
+  }
+
+  private Node load(Lookahead ahead, long id) {
+    ahead.beforeReading(id);
     nodeListener.accept(id);
     return tree.load(id);
   }
@@ -95,12 +113,13 @@ public final class TreeScan implements Entries.Scan {
 
   private void nextLeaf() {
     if (lookahead == null) {
-      lookahead = new Lookahead(List.of(tree), range, ascending, () -> readsToTheEnd);
+      lookahead =
+          new Lookahead(List.of(tree), List.of(tree.root()), range, ascending, () -> readsToTheEnd);
     }
     lookahead.beforeLeaf(tree.root(), rest);
     Cut fence = ascending ? rest.to() : rest.from();
     long id = tree.root();
-    Node node = load(id);
+    Node node = load(lookahead, id);
     while (!node.isLeaf()) {
       int first = node.childAbove(rest.from());
       int last = node.childBelow(rest.to());
@@ -108,7 +127,7 @@ public final class TreeScan implements Entries.Scan {
         fence = Cut.below(node.key(ascending ? first + 1 : last));
       }
       id = node.id(ascending ? first : last);
-      node = load(id);
+      node = load(lookahead, id);
     }
     leaf = node;
     leafId = id;

@@ -92,11 +92,14 @@ public final class Disk implements Closeable {
   private final AtomicLong checkpointNanos = new AtomicLong();
   private final CapacityFile capacityFile;
   private final LostCapacity lostCapacity;
+  private final PeersFile peersFile;
   private @Nullable Job unsubmitted;
   private volatile Space space;
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
   private volatile List<Measure> storeGauges = List.of();
+  private volatile boolean keepsDamagedFiles;
   private volatile long joinedDatabase;
+  private volatile List<String> peers = List.of();
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
   /** How much had been logged when the last stored checkpoint began. */
@@ -125,6 +128,7 @@ public final class Disk implements Closeable {
     useVersion(folder.version());
     capacityFile = new CapacityFile(store.reads(), folder.path(), totalBytes());
     lostCapacity = new LostCapacity(capacityFile.saved());
+    peersFile = new PeersFile(folder.path(), settings.node());
     space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
@@ -254,6 +258,16 @@ public final class Disk implements Closeable {
     joinedDatabase = database;
   }
 
+  /** Has the other nodes' addresses kept, for {@link DamagedFiles#peers}. */
+  public void setPeers(List<String> addresses) {
+    peers = addresses;
+  }
+
+  /** Damage that a scrub has found in an index, and that would halt the node at a read. */
+  public @Nullable UnusableFolderException damagedIndex() {
+    return store.damagedIndex();
+  }
+
   /** Writes the note that {@link #retire} puts in force. It waits. */
   public void prepareToRetire(long successor) throws IOException {
     folder.prepareToRetire(successor);
@@ -298,6 +312,7 @@ public final class Disk implements Closeable {
     gauges.add(Gauge.DISK_SPARE_BYTES.of(space().spareBytes()));
     gauges.add(Gauge.DISK_WRITES_REFUSED.of(FullDisk.waitingWrites()));
     gauges.add(Gauge.DISK_UNREADABLE_FILES.of(store.reads().failingFiles()));
+    gauges.add(Gauge.DAMAGED_FILES_KEPT.of(keepsDamagedFiles ? 1 : 0));
     gauges.add(Gauge.DISK_FULL.of(space().isFull() ? 1 : 0));
     return gauges;
   }
@@ -473,8 +488,12 @@ public final class Disk implements Closeable {
       }
       wasFull = full;
       storeGauges = store.gauges();
+      keepsDamagedFiles = new DamagedFiles(settings).areKept();
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
+        if (!peers.isEmpty()) {
+          peersFile.save(new PeersFile.Peers(joinedDatabase, peers));
+        }
       }
       FullDisk.outlast("the folder's marker", () -> folder.raiseTo(clusterVersion));
     }

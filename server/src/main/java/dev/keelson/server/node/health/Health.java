@@ -59,7 +59,9 @@ public record Health(
     /** Everything is served, with less to spare than there should be. */
     DEGRADED,
     /** The sequencer lacks a majority, or a shard lacks one that has room for writes. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** There is a leader, and the nodes show no more than that to this caller. */
+    UNKNOWN
   }
 
   /**
@@ -109,6 +111,10 @@ public record Health(
       return measures.getOrDefault("disk_unreadable_files", 0L) > 0;
     }
 
+    private boolean keepsDamagedFiles() {
+      return measures.getOrDefault("damaged_files_kept", 0L) > 0;
+    }
+
     private boolean lacksRoomFor(NodeStatus.Shard shard) {
       return measures.getOrDefault("disk_spare_bytes", Long.MAX_VALUE) <= shard.bytes();
     }
@@ -135,6 +141,7 @@ public record Health(
               ? "Degraded: the cluster serves, but do not stop another node."
               : "Degraded, and " + unserved;
       case UNAVAILABLE -> "Unavailable: some or all transactions cannot commit.";
+      case UNKNOWN -> "Unknown: the nodes have a leader, but do not show you their full status.";
     };
   }
 
@@ -171,13 +178,18 @@ public record Health(
   }
 
   /**
-   * Whether every mirror is up and follows, and their site could take over. True if there is none.
+   * Whether every mirror is up, follows and has its shards, and their site could take over. True if
+   * there is none.
    */
   public boolean mirrorsKeepUp() {
     List<Member> mirrors = nodes.stream().filter(Member::mirror).toList();
     return mirrors.isEmpty()
         || (mirrors.stream().allMatch(one -> one.up() && one.waiting().isEmpty())
-            && node(leader).filter(one -> SecondSite.isCurrent(one.measures())).isPresent());
+            && node(leader)
+                .map(Member::measures)
+                .filter(SecondSite::isCurrent)
+                .filter(measures -> SecondSite.hasAllCopies(mirrors, shards.size(), measures))
+                .isPresent());
   }
 
   /** Whether the node has kept its figures from this caller. A whole status always has gauges. */
@@ -217,8 +229,11 @@ public record Health(
                 String.join(" ", says(status.node(), status.waiting()));
           });
     }
+    boolean isLed =
+        statuses(answers)
+            .anyMatch(one -> one.identity() != 0 && one.leader() != 0 && isWithheld(one));
     return new Health(
-        State.UNAVAILABLE,
+        isLed ? State.UNKNOWN : State.UNAVAILABLE,
         false,
         "",
         0,
@@ -295,11 +310,14 @@ public record Health(
       activity.addAll(activity(mirrors, view.mirrorShards()));
       nodes.addAll(mirrors);
     }
+    nodes.stream().filter(Member::keepsDamagedFiles).map(Health::repair).forEach(problems::add);
     boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
-    State state =
-        !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
-            ? State.UNAVAILABLE
-            : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    State state = problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
+    if (!led || isSuspended || !stranded.isEmpty() || !full.isEmpty()) {
+      state = State.UNAVAILABLE;
+    } else if (isWithheld(view) && view.shards().isEmpty()) {
+      state = State.UNKNOWN;
+    }
     return new Health(
         state,
         settled,
@@ -323,6 +341,13 @@ public record Health(
 
   private static String failedReads(Member member) {
     return "Node %d cannot read some files on its disk, which its log names. Reads that no other replica can answer fail."
+        .formatted(member.node);
+  }
+
+  private static String repair(Member member) {
+    return ("Node %d has started afresh after damage, and keeps its old files in `damaged` inside its data folder."
+            + " Check its disk, and once it has caught up, move that folder away or delete it."
+            + " After a take-over or `vouch` it may be the only copy of lost commits.")
         .formatted(member.node);
   }
 
@@ -399,8 +424,9 @@ public record Health(
       if (hasDamagedIndex(measures)) {
         problems.add(
             who
-                + " has a damaged index, and may halt at any time. Stop it, move its data folder"
-                + " away and start it again.");
+                + " has a damaged index, and may halt at any time. It repairs itself once the other"
+                + " nodes are healthy, if its disk has room for its data twice. Otherwise stop it,"
+                + " move its data folder away and start it again.");
       }
     }
     long maintenanceMinutes = Math.ceilDiv(member.maintenanceMillis(), 60_000);

@@ -62,6 +62,7 @@ final class PeerLane {
   private int failures;
   private long lastDialNanos = System.nanoTime() - IDLE_REDIAL_NANOS;
   private long silentTicks;
+  private long openings;
 
   PeerLane(
       int self,
@@ -119,6 +120,11 @@ final class PeerLane {
     return route != null;
   }
 
+  /** How often it has been opened. */
+  long openings() {
+    return openings;
+  }
+
   /** Bytes have come from the other node, or it has said that this node's are arriving. */
   void onHeard() {
     silentTicks = 0;
@@ -143,6 +149,7 @@ final class PeerLane {
         accepted != null && (accepted.receivedBytes() > 0 || node < self) ? accepted : link;
     dialed = link;
     route = chosen;
+    openings++;
     onHeard();
     chosen.sendNewest(waiting);
     endAttempt();

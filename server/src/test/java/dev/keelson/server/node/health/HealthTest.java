@@ -41,6 +41,38 @@ class HealthTest {
     assertThat(health.problems().getFirst()).contains("node 1 of the old main site", "lost");
   }
 
+  @Test
+  void mirrorsDoNotKeepUpUntilEachShardHasAllItsCopies() {
+    assertThat(mirroredOn(List.of(3)).mirrorsKeepUp()).isFalse();
+    assertThat(mirroredOn(List.of(3, 4)).mirrorsKeepUp()).isTrue();
+  }
+
+  /** Nodes 3 and 4 are a second site that is ready. */
+  private static Health mirroredOn(List<Integer> copies) {
+    var view =
+        new NodeStatus(
+            1,
+            DATABASE,
+            1,
+            5,
+            9,
+            List.of(),
+            MEMBERS.subList(0, 2),
+            List.of(new NodeStatus.Shard(0, List.of(1, 2), 0, 2, 0)),
+            List.of(),
+            List.of(
+                new NodeStatus.Measure("replication", 3),
+                new NodeStatus.Measure("mirror_ready", 1)),
+            List.of(),
+            List.of(),
+            List.of(),
+            NodeStatus.Standing.GOOD,
+            RELEASES,
+            MEMBERS.subList(2, 4),
+            List.of(new NodeStatus.Shard(0, copies, 0, 2, 0)));
+    return Health.of(List.of(new PollAnswer.Given(address(1), view), up(2), up(3), up(4)));
+  }
+
   private static PollAnswer leading(
       int node, long term, List<NodeStatus.Member> main, List<NodeStatus.Member> mirrors) {
     NodeStatus usual = ((PollAnswer.Given) up(node)).status();
@@ -103,6 +135,20 @@ class HealthTest {
     assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
     assertThat(health.problems()).singleElement().asString().contains("Node 4", "data folder");
     assertThat(health.nodes().getLast().condition()).isEqualTo("damaged");
+  }
+
+  @Test
+  void aNodesFilesAreNeededWhileAnotherReplicaLacksAnything() {
+    assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), up(3), down(4))), 4))
+        .isEmpty();
+    for (String lack : List.of("history_fetching", "damaged_pages", "store_damaged_indexes")) {
+      var measure = List.of(new NodeStatus.Measure(lack, 1));
+      PollAnswer lacking = given(3, DATABASE, measure, List.of(), List.of());
+      assertThat(Dispensable.objection(Health.of(List.of(up(1), up(2), lacking, down(4))), 4))
+          .hasValueSatisfying(why -> assertThat(why).contains("node 3"));
+    }
+    Health twoCopies = whole(List.of("", "", ""), List.of(1, 2, 3), List.of(1, 2), 2);
+    assertThat(Dispensable.objection(twoCopies, 1)).isPresent();
   }
 
   @Test
