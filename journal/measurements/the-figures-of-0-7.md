@@ -9,24 +9,24 @@ Ratios are round by round.
 
 | 0.7.0 per server core, over | `peak-a` | `peak-b` |
 |---|---|---|
-| 0.6.0 | | |
-| First version | | |
-| Floor | | |
-| Valkey 9.1 | | |
-| PostgreSQL 18 | | |
+| 0.6.0 | 1.21; 0.94 | 1.05; 1.03 |
+| First version | 1.16; 1.10 | 1.26; 1.32 |
+| Floor | 0.48; 0.46 | 0.37; 0.47 |
+| Valkey 9.1 | 1.07; 1.01 | 1.62; 1.81 |
+| PostgreSQL 18 | 2.39; 2.25 | 3.67; 4.12 |
 
 | 0.7.0 over 0.6.0 | per server core | requests | bytes | workstation's CPU |
 |---|---|---|---|---|
-| `peak-a` | | | | |
-| `peak-b` | | | | |
-| `drift` | | | | |
-| `swarm` | | | | |
-| `crowd` | | | | |
-| `tool` | | | | |
-| `aged` | | | | |
-| `storm` | | | | |
-| `spiral` | | | | |
-| `silent` | | | | |
+| `peak-a` | 1.21; 0.94 | 0.99; 1.00 | 1.00; 1.01 | 1.02; 1.03 |
+| `peak-b` | 1.05; 1.03 | 1.01; 1.00 | 1.00; 1.00 | 1.09; 1.05 |
+| `drift` | 0.97 | 0.98 | 1.10 | 1.01 |
+| `swarm` | 1.10 | 0.85 | 0.74 | 0.96 |
+| `crowd` | 0.96 | 0.98 | 0.98 | 0.99 |
+| `tool` | 0.94 | 1.03 | 0.93 | 0.93 |
+| `aged` | 1.05 | 0.97 | 0.99 | 0.86 |
+| `storm` | 0.96 | 0.99 | 1.00 | 0.99 |
+| `spiral` | 1.00 | 0.97 | 1.00 | 0.87 |
+| `silent` | 0.99 | 0.97 | 1.00 | 0.94 |
 
 ## The machines and the commands
 
@@ -64,13 +64,56 @@ Requests are all, and then the engineers' alone. "Took" is the whole command in 
 
 | workload | store | seed | mark | a second | per core | read | update | plan | plan/s | worst | requests | bytes | workstation µs | disk KB | stolen | took | waited |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak-a` | **0.7.0** | 101 | missed in 65 s | 27995 | 9994 | 2.74/14.3 | 5.25/21.5 | 6.69/37.1 | 49.6 | 236 | 1.23/1.23 | 2132 | 620 | 5.77 | 6.11 | 221 | 8 |
+| `peak-a` | **0.7.0** | 102 | missed in 34 s | 28022 | 9609 | 2.93/10.8 | 5.63/16.6 | 7.87/30.6 | 51.2 | 110 | 1.24/1.23 | 2146 | 654 | 5.75 | 5.41 | 224 | 20 |
+| `peak-a` | 0.6.0 | 101 | missed in 67 s | 27978 | 8254 | 2.86/12.9 | 5.63/20.9 | 8.26/33.5 | 49.7 | 124 | 1.24 | 2137 | 609 | 6.30 | 34.3 | 238 | 59 |
+| `peak-a` | 0.6.0 | 102 | missed in 33 s | 28013 | 10243 | 2.80/10.7 | 5.41/16.8 | 8.51/32.0 | 50.6 | 170 | 1.24 | 2133 | 633 | 6.34 | 1.20 | 223 | 5 |
+| `peak-a` | first version | 101 | missed in 6 s | 27963 | 8625 | 2.67/14.1 | 6.27/39.2 | 11.0/95.2 | 52.5 | 104 | 1.31 | 2056 | 576 | 1.47 | 13.9 | 98 | 86 |
+| `peak-a` | first version | 102 | held | 27968 | 8773 | 1.96/8.90 | 4.51/18.6 | 5.70/28.8 | 46.9 | 92.2 | 1.30 | 2022 | 591 | 1.75 | 0.14 | 95 | 2 |
+| `peak-a` | floor | 101 | carried | 28089 | 20661 | 1.5/3.3 | 3.6/5.9 | 3.6/6.7 | 47 | | | | | | | 34 | 0 |
+| `peak-a` | floor | 102 | carried | 27986 | 20747 | 1.4/3.4 | 3.5/6.7 | 3.4/7.6 | 46 | | | | | | | 35 | 0 |
+| `peak-a` | Valkey | 101 | saturated | 11612 | 9346 | 4.96/9.86 | 15.9/42.2 | 16.5/78.3 | 50.0 | 97.8 | 1.07 | 2799 | 431 | | | 41 | 0 |
+| `peak-a` | Valkey | 102 | saturated | 11967 | 9526 | 4.80/9.98 | 15.0/38.1 | 15.4/59.6 | 49.2 | 75.3 | 1.07 | 2758 | 436 | | | 40 | 0 |
+| `peak-a` | PostgreSQL | 101 | saturated | 16172 | 4187 | 1.03/4.16 | 12.2/101 | 36.4/93.2 | 47.1 | 169 | 1.07 | 2826 | 449 | | | 41 | 0 |
+| `peak-a` | PostgreSQL | 102 | saturated | 16478 | 4273 | 1.01/4.13 | 11.7/103 | 36.9/93.2 | 49.2 | 185 | 1.07 | 2803 | 448 | | | 41 | 0 |
+| `peak-b` | **0.7.0** | 101 | missed in 36 s; refused 6118 | 13939 | 3670 | | 7.07/627 | 9.66/4653 | 48.2 | 5865 | 1.53/1.53 | 7173 | 887 | 26.2 | 6.11 | 223 | 10 |
+| `peak-b` | **0.7.0** | 102 | missed in 34 s; refused 16 | 14014 | 4091 | | 6.37/245 | 9.22/4325 | 51.2 | 6783 | 1.51/1.50 | 7154 | 779 | 26.1 | 2.68 | 220 | 3 |
+| `peak-b` | 0.6.0 | 101 | missed in 30 s; refused 18 | 13987 | 3487 | | 6.78/721 | 10.6/3850 | 50.3 | 5177 | 1.52 | 7166 | 812 | 27.6 | 19.4 | 228 | 82 |
+| `peak-b` | 0.6.0 | 102 | missed in 26 s | 14004 | 3980 | | 6.53/154 | 9.92/2310 | 50.6 | 3572 | 1.51 | 7161 | 740 | 25.2 | 1.95 | 223 | 3 |
+| `peak-b` | first version | 101 | saturated | 15608 | 2917 | | 10.6/87.5 | 58.9/135 | 49.7 | 193 | 1.98 | 7163 | 930 | 50.9 | 0.67 | 65 | 3 |
+| `peak-b` | first version | 102 | saturated | 9627 | 3104 | | 14.6/190 | 125/279 | 49.5 | 348 | 1.99 | 7264 | 1019 | 8.25 | 60.0 | 72 | 204 |
+| `peak-b` | floor | 101 | carried | 14009 | 9930 | | 3.7/6.2 | 3.6/8.1 | 48 | | | | | | | 35 | 0 |
+| `peak-b` | floor | 102 | carried | 13985 | 8741 | | 4.0/8.6 | 3.9/8.6 | 50 | | | | | | | 35 | 43 |
+| `peak-b` | Valkey | 101 | saturated | 2832 | 2267 | | 21.0/71.7 | 24.3/133 | 52.1 | 330 | 2.31 | 7927 | 908 | | | 41 | 0 |
+| `peak-b` | Valkey | 102 | saturated | 2776 | 2255 | | 21.4/70.7 | 25.0/95.7 | 50.6 | 233 | 2.31 | 7985 | 931 | | | 41 | 0 |
+| `peak-b` | PostgreSQL | 101 | saturated | 3568 | 999 | | 7.71/40.2 | 15.4/35.1 | 46.5 | 62.7 | 2.27 | 7761 | 732 | | | 40 | 0 |
+| `peak-b` | PostgreSQL | 102 | saturated | 3421 | 994 | | 7.78/43.5 | 16.4/45.6 | 50.1 | 80.9 | 2.29 | 7768 | 727 | | | 40 | 0 |
 
 | workload | store | seed | mark | a second | per core | read | update | plan | plan/s | worst | requests | bytes | workstation µs | took | waited |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `drift` | **0.7.0** | 101 | missed in 12 s | 3904 | 2121 | 11.0/201 | 21.2/253 | 53.2/2638 | 53.2 | 3178 | 2.60/2.52 | 31072 | 1945 | 77 | 399 |
+| `drift` | 0.6.0 | 101 | missed in 12 s | 3887 | 2186 | 12.0/115 | 24.3/173 | 121/3424 | 54.6 | 4145 | 2.64 | 28226 | 1922 | 76 | 399 |
+| `swarm` | **0.7.0** | 101 | missed in 10 s | 2620 | 1400 | 15.2/222 | 41.0/393 | 324/1540 | 53.7 | 1942 | 3.79/3.74 | 35694 | 2832 | 68 | 377 |
+| `swarm` | 0.6.0 | 101 | missed in 11 s | 2639 | 1277 | 17.1/163 | 46.6/367 | 270/1409 | 59.0 | 1835 | 4.47 | 48429 | 2936 | 68 | 377 |
+| `crowd` | **0.7.0** | 101 | held | 3902 | 2421 | 2.43/9.86 | 4.90/21.8 | 5.50/22.8 | 49.4 | 73.2 | 1.40/1.37 | 10919 | 1061 | 76 | 278 |
+| `crowd` | 0.6.0 | 101 | held | 3902 | 2526 | 2.45/10.9 | 5.28/19.6 | 5.66/34.6 | 50.4 | 54.0 | 1.43 | 11086 | 1070 | 76 | 278 |
+| `tool` | **0.7.0** | 101 | missed in 10 s | 1038 | 705 | 6.85/37.6 | 27.4/148 | 10.8/110 | 45.8 | 334 | 4.43/3.68 | 50303 | 8265 | 111 | 138 |
+| `tool` | 0.6.0 | 101 | missed in 11 s | 1042 | 753 | 9.60/103 | 39.4/219 | 19.8/582 | 47.6 | 680 | 4.30 | 54367 | 8911 | 109 | 138 |
+| `aged` | **0.7.0** | 101 | saturated | 322 | 162 | 50.2/124 | 52.5/135 | 8.51/21.0 | 49.1 | 204 | 41.4/40.2 | 242438 | 19250 | 59 | 175 |
+| `aged` | 0.6.0 | 101 | saturated | 306 | 155 | 51.7/135 | 55.3/173 | 11.5/73.7 | 51.6 | 209 | 42.7 | 245674 | 22353 | 58 | 175 |
+| `storm` | **0.7.0** | 101 | held | 3265 | 2621 | 2.19/7.01 | 4.19/12.5 | 3.70/16.6 | 47.2 | 29.3 | 1.86/1.83 | 2370 | 934 | 67 | 101 |
+| `storm` | 0.6.0 | 101 | held | 3265 | 2736 | 2.22/6.37 | 4.35/11.5 | 4.58/14.0 | 47.2 | 25.2 | 1.87 | 2368 | 945 | 67 | 101 |
+| `spiral` | **0.7.0** | 101 | missed in 11 s | 393 | 358 | | 13.2/65.0 | 22.4/35.3 | 49.2 | 147 | 3.54/3.28 | 47557 | 3571 | 57 | 18 |
+| `spiral` | 0.6.0 | 101 | missed in 11 s | 393 | 357 | | 12.8/63.2 | 22.9/35.8 | 49.2 | 126 | 3.64 | 47426 | 4126 | 56 | 18 |
+| `silent` | **0.7.0** | 101 | missed in 12 s | 378 | 343 | | 12.8/140 | 21.1/63.7 | 54.0 | 270 | 3.63/3.16 | 48065 | 2800 | 59 | 23 |
+| `silent` | 0.6.0 | 101 | missed in 12 s | 378 | 347 | | 12.8/140 | 21.6/71.7 | 54.0 | 307 | 3.74 | 47845 | 2986 | 58 | 23 |
 
 `oo7`, in ms: cold, hot, and with a cache of a fifth.
 
-Not run.
+| store | seed | t1 | t6 | t2a | t2b | q1 | insert | delete | waited |
+|---|---|---|---|---|---|---|---|---|---|
+| **0.7.0** | 101 | 1658/515/7244 | 73.3/3.70/381 | 2068/518/7293 | 4474/3230/9002 | 47.8/2.30/18.4 | 75.9/130/75.1 | 109/55.4/37.6 | 1 |
+| 0.6.0 | 101 | 1030/362/6966 | 176/1.90/329 | 1115/264/7226 | 3570/2282/8331 | 30.5/1.10/58.1 | 84.4/159/114 | 183/49.7/64.7 | 1 |
 
 ## A slow, uneven network
 
