@@ -45,6 +45,7 @@ Each begins by saying whether it still holds. A `.diff` beside one is a design t
 - [The leader moves workstations off a slow gateway](the-leader-moves-workstations.md)
 - [The load generator's collector has one generation](the-load-generators-collector.md)
 - [The price of a guess](the-price-of-a-guess.md)
+- [The schedule of the tests](the-schedule-of-the-tests.md)
 - [A write says what it was made from](what-a-write-was-made-from.md)
 - [What still grew with the cluster](what-grew-with-the-cluster.md)
 - [What no node can know](what-no-node-can-know.md)

@@ -37,12 +37,44 @@ The review counted 3,088 lines for copy, import and restore, and proposed one lo
 
 All three now write through `Writer.load`, and the first two clear through `Dropper`. One journal for copy and import would be new code, and both old readers would have to stay, since a 0.6.0 database may hold either. That would be more lines, by reading, and was not tried.
 
+A second reading, before the release, agreed. The nearest pair is import's `Loader` and restore's `Loading`: both send batches under a token, and save their progress about twenty times.
+That is some thirty lines each, and even there an import's progress is a count, while a restore's is a position for each shard. Merging them would have rewritten how both recover from a crash, with no time for an independent test. So there are still three.
+
+## One job for each file: nearly
+
+`CacheFile` both loaded and saved. `CacheLoader` now loads, which took `CacheFile` from 626 lines to 526 and added 77 in all. Of the largest files, these were read and still have more than one job:
+
+| file | jobs | why it stays |
+|---|---|---|
+| `Fetcher`, 611 lines | Fetches pages, moves the cache to the present, and keeps each thread's deadline | Some thirty files call the last two, on the path of every read. That was being timed for the release |
+| `Client`, 537 | Puts the library together, and orders the cache file's catching up at the start and the close | The second is three short methods, which use most of its parts |
+
 ## 4,000 fewer lines: missed
 
-The shipped files that existed in 0.6.0 have about 1,700 more lines than then, net of the 20 that were deleted. That leaves out the parts that were split off, which count as new files. The move above added 340, for its interfaces and imports.
+These are all lines of Java in the shipped modules' `src/main`, without `examples`. A file that Git finds renamed counts as the same file. A part that was split off counts as a new one, which flatters the first row.
+
+| | 0.6.0 | `afaa1031` | change |
+|---|---|---|---|
+| The files of 0.6.0, of which 20 were deleted | 145,814 | 148,258 | +2,444 |
+| All files, with the new features | 145,814 | 167,694 | +21,880 |
+| Of those, the client | 50,211 | 57,837 | +7,626 |
+
+The move above added 340, for its interfaces and imports.
 
 Two searches found almost nothing to delete. One for repeated runs of seven lines found little but constructors and command options. One of the bytecode, for members that no shipped class uses, found four unused methods, which are gone, and some thirty members that only tests and rigs call. No counter is unused. The lines are in mechanisms, and the large ones are the review's cuts 1, 4 and 5, which were ruled out.
 
+Both searches were repeated before the release, with one for fields, enum constants and constants that nothing reads, and one for system properties. They found nothing more that was worth deleting.
+The fields belong to keys and stored layouts. The properties choose the threading, or inject faults into clocks and disks for the rigs.
+
 ## The quick tests
 
-`./keelson test-fast` took 3:37 and 610 s of CPU on four cores of an overloaded machine. With four JVMs, no optimizing compiler and seven more classes left out, it took 3:17 and 520 s, on a machine that was busier still. So it misses two minutes on four cores. A new slow test joins it unnoticed: one took 119 s by itself.
+`./keelson test-fast` takes just under two minutes on four cores, if the tree is compiled. Each row is one run, on a shared machine. [The whole suite](the-schedule-of-the-tests.md) has its own page.
+
+| | time | CPU | tests |
+|---|---|---|---|
+| At first, on overloaded cores | 3:37 | 610 s | |
+| Four JVMs, no optimizing compiler, and seven more classes left out, on cores that were busier still | 3:17 | 520 s | |
+| About the same, on four cores of its own | 2:47 | 498 s | 1,943 |
+| Eighteen more classes left out, and two modules at a time | 1:53 | 339 s | 1,623 |
+
+So the gain comes from running less: the classes that took over eight seconds, among them six of the server's guards. `./keelson test` still runs them. A new slow test joins the quick ones unnoticed: one took 119 s by itself.
