@@ -9,6 +9,7 @@ import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
+import dev.keelson.objects.WrongTypeException;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One command takes back an author's commits, and keeps what others did meanwhile. */
 class RevertTest {
@@ -84,6 +86,26 @@ class RevertTest {
 
     revert("--apply", "--keep-conflicts").succeeds();
     assertThat(saved()).extracting(Part::kg).startsWith(20, 0);
+  }
+
+  record Span(int aft, int fore) {
+    Span {
+      if (aft > fore) {
+        throw new IllegalArgumentException("aft is before fore");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "The command has no classes", withExceptions = WrongTypeException.class)
+  void fieldsThatARecordRefusesTogetherAreNotStored() {
+    Ref<Span> span = ann.update(tx -> tx.create(new Span(3, 10)));
+    script.write(tx -> tx.modify(span, old -> new Span(old.aft, 100)));
+    ann.write(tx -> tx.modify(span, old -> new Span(50, old.fore)));
+
+    revert("--apply");
+
+    assertThat(ann.<Span>read(view -> view.get(span)).aft).isEqualTo(50);
   }
 
   @Test

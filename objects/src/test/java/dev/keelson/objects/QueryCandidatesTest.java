@@ -414,6 +414,20 @@ class QueryCandidatesTest {
   }
 
   /** A transaction waits only briefly for the cache to fetch what the view needs. */
+  @Test
+  @ExpectedToFail(
+      value = "Only a client with a cache file fetches new candidates",
+      withExceptions = UnavailableException.class)
+  void aNewCandidateLeavesTheQueryReadableOfflineWithoutACacheFile() {
+    add(OUTSIDE);
+    try (Keelson laptop = Keelson.of(database.connect())) {
+      assertThat(laptop.<Long>read(view -> count(view, Query.DEFAULT))).isZero();
+      db.write(tx -> pipes.add(tx, tx.createApart(INSIDE).as(Pipe.class)));
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(countOffline(laptop, Query.DEFAULT)).isOne();
+    }
+  }
+
   private long countOffline(Keelson laptop, Query query) {
     long giveUp = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
     while (true) {

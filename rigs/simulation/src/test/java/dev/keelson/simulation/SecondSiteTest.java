@@ -788,6 +788,32 @@ class SecondSiteTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A session keeps no values of its displays, so it cannot compare them",
+      withExceptions = ConflictException.class)
+  void aPlainPutOfAnObjectThatNobodyChangedIsSavedAfterATakeOver() {
+    addSecondSite();
+    long other = ann.create(1)[0];
+    EditingSession session = ann.call(Database::edit);
+    loseMainSiteAfter(
+        () -> {
+          long commit = ann.increment(counter);
+          ann.call(_ -> session.read(view -> view.get(other)));
+          return commit;
+        });
+    assertThat(ann.read(counter)).isZero();
+
+    ann.call(
+        _ -> {
+          byte[] shown = session.read(view -> view.get(other));
+          session.write("more", tx -> tx.put(other, new byte[] {(byte) (shown[0] + 7)}));
+          return session.save();
+        });
+
+    assertThat(ann.read(other)).isEqualTo(7);
+  }
+
+  @Test
   void aClashOverALostValueBlamesNoSurvivingCommit() {
     addSecondSite();
     Path file = folder.resolve("session");

@@ -183,6 +183,23 @@ final class StarvedNodesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "A sum has only 64 parts", withExceptions = AssertionError.class)
+  void additionsToOneSumTakeAboutAsLongAsSeparateUpdates() {
+    Sum sum = founder.call(db -> Keelson.of(db).update(tx -> tx.createSum()));
+    List<Owner> owners = connectOwners(300);
+    setEventCost(1200);
+    long start = world.nowMicros();
+    callOnceEach(owners, 2 * MILLIS, (db, owner) -> increment(db, owner.id));
+    requireNoErrors();
+    long separateMicros = world.nowMicros() - start;
+
+    start = world.nowMicros();
+    callOnceEach(owners, 2 * MILLIS, (db, _) -> Keelson.of(db).write(tx -> sum.add(tx, 1)));
+
+    assertThat(world.nowMicros() - start).isLessThan(2 * separateMicros);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void writersOfRisingKeysDoNotGiveUp() {
     record Remark(long serial) {}

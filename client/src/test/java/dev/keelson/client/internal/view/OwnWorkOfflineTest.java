@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With a cache file, no offline view is from before a commit that the client knows for its own. */
 class OwnWorkOfflineTest extends LaptopTest {
@@ -72,6 +73,19 @@ class OwnWorkOfflineTest extends LaptopTest {
     assertThat(hasTheCommitAndLacksY(session.offline())).isTrue();
     db.close();
     assertThat(afterCrash(file(), this::hasTheCommitAndLacksY)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing shows that the page is as it was at that commit",
+      withExceptions = UnavailableException.class)
+  void anUncheckedPageStaysReadableAfterAnOwnCommit() {
+    leaveUnanswered(query -> query.page() == Ids.page(Y));
+    cluster.cutAll();
+    db.write(tx -> tx.put(X, bytes(7)));
+    cutOff(db);
+
+    assertThat(value(db.offline(), Y)).isZero();
   }
 
   @Test
