@@ -25,6 +25,7 @@
 - [Ten new torture seeds after the correctness fixes](ten-torture-seeds.md)
 - [Tests that changed with the first speed work](tests-that-changed.md)
 - [What the thin feed and the rounds gained](the-commit-path-on-twelve-nodes.md)
+- [The daily tools, clause by clause](the-daily-tools.md)
 - [The figures of 0.7.0](the-figures-of-0-7.md)
 - [The first speed changes together](the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](the-fixes-against-0.6.0.md)
