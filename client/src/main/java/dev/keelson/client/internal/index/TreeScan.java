@@ -29,6 +29,7 @@ public final class TreeScan implements Entries.Scan {
   private long changesSeen;
   private @Nullable Lookahead lookahead;
   private boolean readsToTheEnd;
+  private boolean skips;
   private LongConsumer nodeListener = id -> {};
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
@@ -48,13 +49,24 @@ public final class TreeScan implements Entries.Scan {
     if (changesSeen > 0 && low < high) {
       tree.checkOpen(); // The leaf at hand may have entries that were never committed.
     }
-    while (low == high) {
+    for (skipInLeaf(); low == high; skipInLeaf()) {
       if (rest.isEmpty()) {
         return null;
       }
       nextLeaf();
     }
     return take();
+  }
+
+  /** Most of a search's skips land in the same leaf, and need no way down from the root. */
+  private void skipInLeaf() {
+    while (skips && low < high) {
+      Object wanted = range.nextWanted(leaf.key(low));
+      if (wanted.equals(leaf.key(low))) {
+        return;
+      }
+      low = Math.min(high, leaf.ceiling(wanted));
+    }
   }
 
   @Override
@@ -75,6 +87,11 @@ public final class TreeScan implements Entries.Scan {
   @Override
   public void expectAll() {
     readsToTheEnd = true;
+  }
+
+  @Override
+  public void leaveOutUnwanted() {
+    skips = ascending && range.skips();
   }
 
   private Node load(Lookahead ahead, long id) {
