@@ -52,7 +52,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
@@ -447,9 +446,6 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The export cannot check a query of a table that its snapshot lacks",
-      withExceptions = AssertionError.class)
   void anEditThatQueriesItsOwnNewTableGainsNoClashByAnImport() throws IOException {
     KeyIndex<Pipe, Integer> byBore = KeyIndex.of(Pipe.class, "bore", Integer.class);
     Cluster original = cluster(1);
