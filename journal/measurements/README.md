@@ -15,6 +15,7 @@
 - [An independent test of large undos](independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](independent-test-of-the-daily-tools.md)
+- [An independent test of the last changes to 0.7.0](independent-test-of-the-last-changes.md)
 - [The record of 0.7.0 under faults](independent-test-of-the-record.md)
 - [An independent test of the second site](independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](independent-test-of-the-speed-changes.md)
