@@ -271,6 +271,7 @@ class LongOutageTest {
 
     assertThat(sites.measure("mirror_ready")).isOne();
     sites.cutLink(Network.Cut.DROPS);
+    sites.second().getLast().crash(); // It cannot say that it lacks the baseline too.
     changeParts("during");
     sites.mendLink();
     long commit = ann.increment(parts[0]);
