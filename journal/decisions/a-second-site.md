@@ -103,7 +103,7 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 - If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
 - Closing an alternative after a take-over logs a stack trace.
-- A clash that rests on a lost commit names the object's last surviving commit and its author, as after a restore.
+- A clash over a read of a lost commit says so, and names no author. One over an index's entry, or over a plain `put` of what the session only showed, may still name a surviving commit.
 - Without TLS, old nodes that were drained serve again if they are started.
 - The tester saw mirrors on a link of 150 kB/s hold no further commit for 30 s while they caught up with small values. Nobody followed that up.
 - No witness, so nothing but the operator keeps two sites from both taking commits. Safety would rest on clocks, and a yard that lost its outside links would stop.

@@ -33,6 +33,7 @@ Random runs with two sites then found an older bug, on one seed of 120. A commit
 
 ## What is left
 
-**A take-over after the objects have come, and before their history has, loses the baselines of the outage and all earlier history.** An independent model tester found that on real processes. The site lacks those versions, and one horizon cannot span the hole. The command warns, and a test is expected to fail. If the others kept the last cut until the first group had its history too, the operator could choose between the outage's commits and the earlier history. That is not built.
+At first a mirror counted as soon as it had the objects, and [a take-over then lost the history](../bugs/a-take-over-lost-the-history.md). It now counts once it has that too.
 
-With a mirror down, the other two cannot both copy and keep a majority. With four or more nodes and no zones, placements may leave no group with just one mirror of each shard. In both cases all copy at once, as before.
+With a mirror down, one still goes first, but the one that keeps the last cut is no majority. A take-over then needs the absent mirror to be started. Going on with one node would need the node that went ahead to be emptied, and that destroys a copy.
+With four or more nodes and no zones, placements may leave no group with just one mirror of each shard. All then copy at once, as before.
