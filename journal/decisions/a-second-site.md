@@ -73,7 +73,21 @@ The main site's latency was timed apart, on a quiet machine of the same size: th
 
 So the medians are within a tenth. The worst pair, the third under the heavier load, was 19% apart. No commit waits for a mirror, but the main site serves one more read of each value, and here the mirrors took half as much CPU again from the same machine. It was not timed at the peak, or on separate machines.
 
-In two of the three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
+`keelson torture mirror-cost` has since replaced that diff.
+
+The drill ran three more times at `a7a079237`, once mirrors [waited for the history](../bugs/a-take-over-lost-the-history.md). All its processes shared four cores of a machine with a load of about 100 to 135. No run had a violation.
+
+| | goal | runs |
+|---|---|---|
+| Lost with the main site | at most 1 s | the last 96, 124 and 105 ms |
+| All workstations commit again after the command | 10 s | 2.4, 2.7 and 2.5 s |
+| Most that one then received, for a cache of 4,000 kB | 5% | 78, 52 and 60 kB |
+| Slowest commit in any switch-over | none lost or failed | 1.4, 1.6 and 1.7 s |
+| p99 without mirrors, and then with them, in ms | within a tenth | 22.9 and 21.3, 40.9 and 63.1, 38.8 and 26.2 |
+
+The last row shows only the machine's noise, and says nothing about the goal.
+
+In two of the first three runs a workstation counted all 20,000 objects as misses, which looked like a lost cache. A read that is under way at the take-over asks about every object, but is sent few. On a busy machine, with that forced, it received 47 kB for a cache of 4,000 kB. The drill now prints the bytes.
 
 In the simulation, the last 272 runs with two sites (152 seeds, on four builds) had no failure. A cluster without a second site was not timed against the build before.
 
