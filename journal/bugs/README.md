@@ -11,11 +11,14 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [An update's rerun fetched its objects one by one](a-rerun-fetched-its-objects-one-by-one.md)
 - [A reset during a dial muted a node, and other jobs could have died the same way](a-reset-during-a-dial-muted-a-node.md)
 - [A slow disk hid behind an overload](a-slow-disk-hid-behind-an-overload.md)
+- [A take-over after a long outage lost the history](a-take-over-lost-the-history.md)
 - [A take-over trusted an old disk](a-take-over-trusted-an-old-disk.md)
 - [A site node with little memory made threads take turns](a-tiny-site-node-made-threads-take-turns.md)
+- [An overwrite brought a deleted object back](an-overwrite-revived-a-deleted-object.md)
 - [Bursts onto full links and disks](bursts-onto-full-links-and-disks.md)
 - [Every replica gave up a version that another had](every-replica-gave-up-a-version.md)
 - [Leaked connections shut the operator out](leaked-connections-shut-the-operator-out.md)
+- [Mirrors halted beside a main site that was rolled back](mirrors-halted-beside-a-rolled-back-site.md)
 - [More ways past a display](more-ways-past-a-display.md)
 - [Moves misjudged the size of a copy](moves-misjudged-the-size-of-a-copy.md)
 - [A commit over very slow links, and six small faults](slow-links-and-misleading-refusals.md)

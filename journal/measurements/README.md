@@ -3,6 +3,7 @@
 ## Of 0.7.0
 
 - [A frozen leader, and an update's hops](a-frozen-leader-and-an-updates-hops.md)
+- [A newcomer tries 0.7](a-newcomer-tries-0-7.md)
 - [A restart at four fifths of capacity, in 0.6.0](a-restart-at-four-fifths.md)
 - [A server's CPU, by thread and by stage](a-servers-cpu-by-thread.md)
 - [A workstation's CPU in `drift`](a-workstations-cpu-in-drift.md)

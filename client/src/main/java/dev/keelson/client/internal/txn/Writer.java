@@ -74,10 +74,10 @@ public final class Writer {
           if (earlier == null) {
             reads.noteVersion(id, view.at);
           }
+          writes.overwritten().add(id); // Before the check, which may advance the snapshot.
           Replaced replaced = replacedAtCursor(earlier == null);
           protection.checkReplace(id, view.at);
           Write write = writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
-          writes.overwritten().add(id);
           hook.onWrite(write, replaced);
         });
   }
