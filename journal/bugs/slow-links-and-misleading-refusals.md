@@ -40,7 +40,7 @@ The first version tried only after a connection had ended in silence. But a path
 | `status` called a healthy rehearsal in doubt degraded or unavailable | A withheld status that names a leader gives the state `unknown`, and exit code 4 | `RevocationWatchTest` |
 | `sessions` hid why running nodes refused | It gives every address's answer | `RevocationWatchTest` |
 | A renewal of the nodes in a folder cut off one whose folder had moved away | It asks the cluster for its nodes, and keeps old certificates valid if one is missing. **It is still open if no node answers.** A list in the folder would have passed the test and helped nobody, since the folders at risk are older than any such list | `RenewalTest` |
-| An edit that queries its own new table is `Unverified` after an import | See the [known issues](../../docs/known-issues.md) for its state | `AlternativesTransferTest` |
+| An edit that queries its own new table is `Unverified` after an import | Fixed with the other faults of alternatives | `AlternativesTransferTest` |
 
 ## Still open: key updates
 
