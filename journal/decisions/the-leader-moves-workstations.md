@@ -83,6 +83,7 @@ Under heavy writes it does not stand in either. That guard is by reasoning: in `
 
 - **Near the network's limit, workstations go back and forth.** With `drift` on [six real servers](../measurements/where-the-time-goes.md#alternately-with-060) there were 150 moves a second, against 5 without the rule and up to 19 with timed closures. The rig's caches are tiny, so a move costs nothing there. A real one checks about 2,000 pages.
   So the gain of reopening at once is **shown only in the simulation.** Next, give the rig real caches, and try a least closure of a few seconds, or smaller steps.
+  [On quiet hosts](../measurements/the-release-on-separate-machines.md#drift-on-six-servers) there are only 7 to 14 moves a second. They still go back and forth beside a robbed server, and [after a leader's loss](../measurements/the-release-on-separate-machines.md#the-leader-is-lost).
 - A node that is so short of CPU that it limits updates stops all moves, its own too. Under heavy writes only `Judge` then helps.
 - **Beside a somewhat slower peer, a robbed node may keep its workstations.** Among three nodes, two that are slow make the median. Among six, the others were already at their limit. In `ChoiceOfGatewayTest` a peer whose thread waits 320 µs a step was enough, and those scripts now [run on equal nodes](../measurements/scripts-on-other-seeds.md#seeds-301-to-352).
 - Only the node's own side is measured. A gateway whose path to its workstations alone is slow is not left.

@@ -1,6 +1,6 @@
 # The price of a guess
 
-**This is in the product, and [in dispute](#on-separate-servers).** A guess is judged by its bytes against the wait that it saves, and in finer classes. `swarm` receives a fifth less. `drift` waits a tenth less, and pays for that with as many bytes. The goals of 1.6 and 2.2 requests are missed, and [cannot pay](../measurements/where-the-bytes-go.md) in `drift`.
+**This holds,** after [a dispute](#on-separate-servers). A guess is judged by its bytes against the wait that it saves, and in finer classes. `swarm` receives a fifth less. `drift` waits a tenth less, and pays for that with as many bytes. The goals of 1.6 and 2.2 requests are missed, and [cannot pay](../measurements/where-the-bytes-go.md) in `drift`.
 
 Figures are from [the census](../measurements/where-the-bytes-go.md#method), for each transaction, and one run each. *Cost* is 17 KB for each wait, plus the bytes.
 
@@ -81,4 +81,6 @@ The waits fell as the simulation said, and the bytes rose as much or more. Accep
 We had counted on a queueing client to stop guessing, and had not tried that with a full gateway. We had also counted guesses as free of packets, though one leaves in its own packet once the read index takes over 15 ms.
 An early back-off, on a still older ship, did not help. What did well in `swarm` came from the accounts for runs and the shorter time to earn, and could be tried alone, without the further popular pages.
 
-Commit `d0e4e14b` took the priced guesses out for that reason. They came back only because the build without them failed [a seed of the simulation](../bugs/a-leaver-had-the-only-copy.md), for a cause that is not theirs. Measure both builds on separate servers, and keep the better.
+Commit `d0e4e14b` took the priced guesses out for that reason. They came back only because the build without them failed [a seed of the simulation](../bugs/a-leaver-had-the-only-copy.md), for a cause that is not theirs.
+
+**Both builds [then ran on separate servers](../measurements/the-release-on-separate-machines.md#are-the-priced-guesses-to-blame).** The guesses do cause most of the extra bytes: 32 KB against 28. But they save 10 to 30% of the waits, cost the network no measurable time, and the build without them was no quicker. So they stay, and calling them a mistake was itself a wrong guess.

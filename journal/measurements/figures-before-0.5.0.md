@@ -51,7 +51,7 @@ Cells are the ranges over two or three runs of 25 to 30 s. [The journal](trials-
 | 1.5 TB on 244 small nodes, `9bf55e5a` | 20 minutes | `peak-a` | 40,000 | 41 to 57 | 119 to 791 | 485 to 1,417 | 7 to 13 |
 | | | `drift` | 36,300 to 39,500 | 53 to 167 | 6 to 26 s | 6 to 26 s | 4 to 9 |
 
-Each node held about 17 GB, and an empty one counted again after 158 and 216 s. [Sizing](../../docs/operate/sizing.md#two-examples) extrapolates to a few large servers.
+Each node held about 17 GB, and an empty one counted again after 158 and 216 s. [Sizing](../../docs/operate/sizing.md#extrapolated) extrapolates to a few large servers.
 
 ## Against the peers
 

@@ -92,7 +92,7 @@ Twelve servers ran `drift` at `2c2bc8ee` for 6,000 workstations, half of them be
 ### Size
 
 238 small nodes at `51897974` held 1.5 TB in 3.5 billion objects, with three replicas, while 3,000 workstations offered 40,000 transactions a second. Audits of their homes and of a sample of the whole ship passed.
-The destroyed node's empty replacement copied 18 GB, and counted after 135 s. These are single slots of 20 s. The first of each workload, on cold JVMs, had p99s of 5 and 16 s. [The journal](the-full-size-again.md) has every run, and [sizing](../../docs/operate/sizing.md#two-examples) extrapolates to a few large servers.
+The destroyed node's empty replacement copied 18 GB, and counted after 135 s. These are single slots of 20 s. The first of each workload, on cold JVMs, had p99s of 5 and 16 s. [The journal](the-full-size-again.md) has every run, and [sizing](../../docs/operate/sizing.md#extrapolated) extrapolates to a few large servers.
 
 | Workload | Carried | Read p50 | Read p99 | Update p99 | Plan's changes a second |
 |---|---|---|---|---|---|

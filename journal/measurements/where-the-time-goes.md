@@ -5,6 +5,7 @@ Is the build after 0.6.0 [really worse](the-speed-changes-on-separate-servers.md
 One machine of 32 cores [offers a fifth of that load](where-the-round-trips-go.md). The smallest cluster that offers all of it is six servers and twenty machines for the workstations, each of 8 cores.
 
 **The answers.** The time goes to the servers' network, which charges for each message, and to waiting for CPU that the hosts took. With capacity to spare, the new build is [better than 0.6.0, and its moves help](#against-060-at-the-same-time). With `drift` at the limit of six servers, [it is no better, and ships more bytes](#after-the-speed-changes).
+[Later runs](the-release-on-separate-machines.md), on quieter hosts and with more machines for the workstations, found the release's medians shorter there too.
 
 ## The limit
 
