@@ -32,6 +32,8 @@
 - [The first speed changes together](the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](the-fixes-against-0.6.0.md)
 - [1.5 TB, with a roster of gateways](the-full-size-again.md)
+- [The programs of the faults of 0.6.0, run again](the-known-bugs-run-again.md)
+- [0.7.0 on separate machines](the-release-on-separate-machines.md)
 - [The speed changes on separate servers](the-speed-changes-on-separate-servers.md)
 - [What the codec's rules cost](what-the-codecs-rules-cost.md)
 - [Where the bytes and the waits go](where-the-bytes-go.md)

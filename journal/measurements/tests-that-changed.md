@@ -34,3 +34,5 @@ Another model tester read these.
 | `ReplicaGuardsTest.refusesSnapshotsThatNeedAVersionWhichNoPeerStillHad` | Both peers now say that they lack the version | As strict, and truer to its name. A new case covers a silent second peer |
 | `HistoryTest.oneDeadNodeMakesNoCallFail`, in the simulation | It waits for the horizon to rise before it crashes the node | As strict. The test was wrong: the horizon may rise between `oldest()` and a read there. No assertion, limit or seed changed |
 | `JudgeTest.amongFullDisksOnlyOneThatHangsIsConvicted` | Its peers' disks are now slow too, and a new case convicts a slow disk beside idle ones | As strict for the corrected rule. The old case contradicted its own name, and the two cases pin both sides |
+
+[The last independent test](independent-test-of-the-last-changes.md#the-changed-tests) has the verdicts on the tests that changed after these.
