@@ -13,7 +13,7 @@ An independent model tester read each change, and said whether the test is as st
 | Two expected failures in `StarvedNodesTest` | They fail more seldom now, so one runs 30 seeds and the other also a slower node | They prove less than they did |
 | `LargeAlternativeTest.thePartsThatACrashLeftAreIgnored` | It lets the node rest first. Its first commit had come to be refused as overloaded, after 65 MB of edits | As strict, by reading |
 
-**A wrong guess about time.** Two fixes of lost work shifted one simulation seed of 4,000 into [a slow rerun](../README.md#fixed). That was first blamed on other changes, and a whole run of the suite was spent without them. All 4,000 seeds take three minutes on 16 cores, so run them before the suite.
+**A wrong guess about time.** Two fixes of lost work shifted one simulation seed of 4,000 into [a slow rerun](../bugs/README.md). That was first blamed on other changes, and a whole run of the suite was spent without them. All 4,000 seeds take three minutes on 16 cores, so run them before the suite.
 
 ## With the later speed work and the features
 
