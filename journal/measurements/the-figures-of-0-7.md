@@ -7,7 +7,7 @@ The manual's earlier figures are [kept apart](figures-before-0.7.0.md).
 
 Every run passed its checks, and none is left out.
 
-- **A server's core does about as much as in 0.6.0.** In `peak-a` 0.6.0's two low runs lost 34 s to the host while measuring, so those ratios are no gain. On a calm host 0.7.0 did 6% less. `peak-b` did 3 to 7% more in each round, which is inside either release's range.
+- **A server's core does about as much as in 0.6.0.** In `peak-a` 0.6.0's two low runs lost 34 s to the host while measuring, so those ratios are no gain. On a calm host 0.7.0 did 6% less. `peak-b` did 3 to 7% more in each round, which is less than either release's own spread.
 - **Only one of the twelve long runs held the limits,** so the others' figures do not count by the benchmark's rule. `peak-a` misses narrowly. `peak-b` [stalls](#the-stalls-of-peak-b), which runs of 10 s never showed.
 - **`swarm` gained:** 15 to 21% fewer requests, and a quarter fewer bytes. A workstation uses less CPU in `swarm` and `tool`.
 - **`oo7` is slower.** Hot T1 took 42, 5 and 19% longer, and with a fifth cached 4, 17 and 11%. T2b was slower in all nine timings. Q1 with a fifth cached took half as long or less.
