@@ -3,6 +3,7 @@
 ## Of 0.7.0
 
 - [A frozen leader, and an update's hops](a-frozen-leader-and-an-updates-hops.md)
+- [A newcomer tries 0.7](a-newcomer-tries-0-7.md)
 - [A restart at four fifths of capacity, in 0.6.0](a-restart-at-four-fifths.md)
 - [A server's CPU, by thread and by stage](a-servers-cpu-by-thread.md)
 - [A workstation's CPU in `drift`](a-workstations-cpu-in-drift.md)
@@ -15,6 +16,7 @@
 - [An independent test of large undos](independent-test-of-large-undos.md)
 - [An independent test of recovery and revocation](independent-test-of-recovery-and-revocation.md)
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](independent-test-of-the-daily-tools.md)
+- [An independent test of the last changes to 0.7.0](independent-test-of-the-last-changes.md)
 - [The record of 0.7.0 under faults](independent-test-of-the-record.md)
 - [An independent test of the second site](independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](independent-test-of-the-speed-changes.md)
@@ -30,6 +32,8 @@
 - [The first speed changes together](the-first-speed-changes-together.md)
 - [The correctness fixes against 0.6.0](the-fixes-against-0.6.0.md)
 - [1.5 TB, with a roster of gateways](the-full-size-again.md)
+- [The programs of the faults of 0.6.0, run again](the-known-bugs-run-again.md)
+- [0.7.0 on separate machines](the-release-on-separate-machines.md)
 - [The speed changes on separate servers](the-speed-changes-on-separate-servers.md)
 - [What the codec's rules cost](what-the-codecs-rules-cost.md)
 - [Where the bytes and the waits go](where-the-bytes-go.md)
