@@ -18,6 +18,7 @@
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](independent-test-of-the-daily-tools.md)
 - [An independent test of the last changes to 0.7.0](independent-test-of-the-last-changes.md)
 - [The record of 0.7.0 under faults](independent-test-of-the-record.md)
+- [The record of the final code](the-record-of-the-final-code.md)
 - [An independent test of the second site](independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](independent-test-of-the-speed-changes.md)
 - [An independent test of recent views, cold queries and the object page](independent-test-of-views-and-queries.md)
