@@ -10,6 +10,7 @@ The product is that of 43070fe3, unless a line says otherwise. Each run had eigh
 | Simulation at a7a07923, stopped for the fix | | One seed: a wrong answer |
 | Simulation, 10,000 seeds | 9,999 | One, through the simulation's model of a link |
 | Torture with all faults, 13 seeds | 11 | An early refusal, and a rule that asks more than is promised |
+| Torture with the two faults that those missed, 2 seeds | 1 | That rule again |
 | The audit's 7 scenes | 1 | Too many attempts, late calls and two timeouts |
 | The 13 scenes of power cuts | 12 | `salvage`, whose checker is out of date |
 
@@ -45,7 +46,12 @@ The mirror waited because bytes were arriving, as it should. The seed still fail
 | 99012 | 5 | 4 | 80,859 | 777 | 0 | 0 |
 | 99013 | 3 | 8 | 115,608 | 674 | 0 | 0 |
 
-Two pauses were over the goal of 1.5 s. Each run ended with the drill of a restore, which passed. The seeds dealt 39 of the 41 other kinds of fault, and never `kill-all` or `read-errors`.
+Two pauses were over the goal of 1.5 s. Each run ended with the drill of a restore, which passed. The seeds dealt 39 of the 41 other kinds of fault, and never `kill-all` or `read-errors`. So two more ran with only those:
+
+| seed | nodes | faults | acknowledged | lost | violations |
+|---|---|---|---|---|---|
+| 99014 | 3 | 16 | 51,284 | 0 | **1** |
+| 99015 | 5 | 13 | 32,076 | 0 | 0 |
 
 **Seed 99003: two `CALLER_ERROR`s in `small-disks`.** Two calls with a timeout of 4 s ended with "out of disk space". That was 0.1 s before the node's gauge said that it was full, and the checker allows the error only from then on.
 Writes had first stalled 4 s earlier. By reading, the cause is that a node stops its shards' growth once its backlog exceeds its spare bytes, which the gauge does not show. No record of the backlog confirms that.
@@ -61,6 +67,8 @@ Writes had first stalled 4 s earlier. By reading, the cause is that a node stops
 
 C and D were deferred, and an update [may read such values](../../docs/guarantees.md#2-serializability). B, C and D fit real time, since B asked to commit before either was acknowledged.
 The cycle exists only because the checker also orders a discarded attempt before all that begins after it. So a program that lets values escape from a discarded attempt can see a state that a later transaction does not yet have.
+
+**Seed 99014: the same cycle.** A discarded attempt had read a deferred value, and its call then committed as 20626. A transaction that wrote nothing began after that attempt, and ended with the older value before either deferred commit was acknowledged.
 
 ## The audit
 
