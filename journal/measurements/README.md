@@ -18,7 +18,6 @@
 - [An independent test of the daily tools, and of the upgrade from 0.6.0](independent-test-of-the-daily-tools.md)
 - [An independent test of the last changes to 0.7.0](independent-test-of-the-last-changes.md)
 - [The record of 0.7.0 under faults](independent-test-of-the-record.md)
-- [The record of the final code](the-record-of-the-final-code.md)
 - [An independent test of the second site](independent-test-of-the-second-site.md)
 - [An independent test of the speed changes for 0.7.0](independent-test-of-the-speed-changes.md)
 - [An independent test of recent views, cold queries and the object page](independent-test-of-views-and-queries.md)
@@ -34,6 +33,7 @@
 - [The correctness fixes against 0.6.0](the-fixes-against-0.6.0.md)
 - [1.5 TB, with a roster of gateways](the-full-size-again.md)
 - [The programs of the faults of 0.6.0, run again](the-known-bugs-run-again.md)
+- [The record of the final code](the-record-of-the-final-code.md)
 - [0.7.0 on separate machines](the-release-on-separate-machines.md)
 - [The speed changes on separate servers](the-speed-changes-on-separate-servers.md)
 - [What the codec's rules cost](what-the-codecs-rules-cost.md)
