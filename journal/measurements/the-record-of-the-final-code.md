@@ -14,7 +14,7 @@ The product is that of 43070fe3, unless a line says otherwise. Each run had eigh
 | The audit's 7 scenes | 1 | Too many attempts, late calls and two timeouts |
 | The 13 scenes of power cuts | 12 | `salvage`, whose checker is out of date |
 
-The tester's verdicts on the three faults of the rigs have not been checked by anybody else. All three rigs are unchanged.
+The lead read the corrected checker of `salvage`, found it as strict, and took it in after these runs. The other two rigs are unchanged, and nobody else has read the records behind the tester's verdicts on them.
 
 ## Simulation
 
@@ -107,7 +107,7 @@ As a control, `heavy --break-fsync all` failed at its first cut, as it must.
 
 **`salvage`.** Since 68e49174 a salvaged backup begins with its baselines. The checker is older, and compares each object's first value in the file, which is that of the oldest baseline.
 In a salvage of one of that run's disks, 662 of 833 objects ended with another value than their first, or deleted. The rig had deleted the two backups that failed, so those could not be checked again.
-With [a checker that reads to the end](the-salvage-checker-and-baselines.diff), a new run of the scene passed, with six cuts, twelve salvaged backups and 6,220 commits. Neither checker compares the salvaged baselines.
+With a checker that reads to the end, a new run of the scene passed, with six cuts, twelve salvaged backups and 6,220 commits. Neither checker compares the salvaged baselines.
 
 ## Not run
 

@@ -11,6 +11,7 @@ import dev.keelson.client.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -184,20 +185,25 @@ final class Load {
         .forEach(
             done -> done.writes().keySet().forEach(id -> wanted.put(id, Writer.Value.DELETED)));
     record.headMap(number, true).values().forEach(done -> wanted.putAll(done.writes()));
+    // The baselines come first, and each later stage has only what has changed.
+    Map<Long, byte[]> found = new HashMap<>();
     try (var reader = BackupReader.open(file, (_, _) -> {})) {
       reader
           .batches()
-          .flatMap(batch -> batch.items().stream())
           .forEach(
-              item -> {
-                if (wanted.remove(item.id()) instanceof Writer.Value value) {
-                  trial.require(
-                      value.is(item.value()),
-                      "the backup of commit " + number + " has a wrong object");
-                  trial.count("objects compared", 1);
-                }
+              batch -> {
+                batch.items().forEach(item -> found.put(item.id(), item.value()));
+                Arrays.stream(batch.deleted()).forEach(found::remove);
               });
     }
+    found.forEach(
+        (id, bytes) -> {
+          if (wanted.remove(id) instanceof Writer.Value value) {
+            trial.require(
+                value.is(bytes), "the backup of commit " + number + " has a wrong object");
+            trial.count("objects compared", 1);
+          }
+        });
     trial.require(
         wanted.values().stream().allMatch(Writer.Value.DELETED::equals),
         "the backup of commit " + number + " lacks objects");
