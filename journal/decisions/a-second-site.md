@@ -73,7 +73,16 @@ The main site's latency was timed apart, on a quiet machine of the same size: th
 
 So the medians are within a tenth. The worst pair, the third under the heavier load, was 19% apart. No commit waits for a mirror, but the main site serves one more read of each value, and here the mirrors took half as much CPU again from the same machine. It was not timed at the peak, or on separate machines.
 
-`keelson torture mirror-cost` has since replaced that diff.
+`keelson torture mirror-cost` has since replaced that diff. It ran twice at `ac025f9e`, on a quiet 32-core virtual machine whose vCPUs waited about a second or less for their host meanwhile. A third pair was left out for lack of time. For the same reason the runs with and without mirrors went **side by side,** on 16 cores each, and swapped cores for the second pair.
+
+| pair | workstations | commits a second without mirrors, and with | p50, ms | p99, ms | p99 with mirrors |
+|---|---|---|---|---|---|
+| 1 | 12 | 1,028, 1,012 | 1.74, 1.93 | 3.42, 3.76 | 9.9% higher |
+| 1 | 72 | 4,673, 4,603 | 5.31, 5.48 | 10.96, 11.56 | 5% higher |
+| 2 | 12 | 1,006, 1,011 | 1.96, 1.92 | 4.25, 3.66 | 14% lower |
+| 2 | 72 | 4,445, 4,730 | 6.01, 5.05 | 12.77, 10.57 | 17% lower |
+
+No call failed, and the mirrors had the last commit after 227 and 226 ms. No p99 rose by over a tenth, but this is weak evidence. Whichever run had the first 16 cores was faster, so the noise is as large as the goal. Both runs also shared one disk, so the mirrors' writes could slow the run without them too.
 
 The drill ran three more times at `a7a079237`, once mirrors [waited for the history](../bugs/a-take-over-lost-the-history.md). All its processes shared four cores of a machine with a load of about 100 to 135. No run had a violation.
 

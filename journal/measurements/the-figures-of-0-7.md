@@ -1,6 +1,6 @@
 # The figures of 0.7.0
 
-0.7.0 here is `18bd5376`, beside 0.6.0 (`4de1b10a`), the first version (`94c6dad`), the floor, Valkey and PostgreSQL. Later commits were not measured.
+0.7.0 here is `18bd5376`, beside 0.6.0 (`4de1b10a`), the first version (`94c6dad`), the floor, Valkey and PostgreSQL. Of later commits, only `ac025f9e` was measured, [at a lower rate](#peak-a-at-a-lower-rate).
 The manual's earlier figures are [kept apart](figures-before-0.7.0.md).
 
 ## Summary
@@ -206,6 +206,21 @@ Requests are all, and then the engineers' alone. "Took" is the whole command in 
 | 0.6.0 | 101 | 1030/362/6966 | 176/1.90/329 | 1115/264/7226 | 3570/2282/8331 | 30.5/1.10/58.1 | 84.4/159/114 | 183/49.7/64.7 | 1 |
 | 0.6.0 | 102 | 1007/232/4107 | 64.8/1.30/356 | 1262/310/4047 | 2676/2073/4726 | 16.3/0.50/44.0 | 67.6/78.1/66.8 | 100/37.0/27.3 | 0 |
 | 0.6.0 | 103 | 1132/277/4524 | 103/1.50/321 | 1186/332/4896 | 2907/1940/5915 | 34.3/0.70/40.3 | 134/101/70.1 | 99.0/54.9/32.3 | 0 |
+
+## `peak-a` at a lower rate
+
+The figure per core counts only while the limits hold, and at 28,000 a second two runs of three missed them. So `ac025f9e` ran three times at 18,000, on another machine of the same kind. That rate was chosen beforehand, and no other was tried. **0.6.0 and the peers did not run at this rate,** so these runs give no ratio.
+
+    ./keelson bench --workload peak-a --workstations 1000 --rate 18000 --server-heap-mb 8192 --warm-up-seconds 60 --seconds 120 --seed 101 --json
+
+| seed | answers | limits | seconds over a limit | a second | per core | read | update | plan | plan/s | worst | requests | bytes | workstation µs | took | waited |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 101 | right | held | 5 | 18025 | 9049 | 2.29/5.57 | 3.90/9.98 | 5.09/14.4 | 49.9 | 62.7 | 1.25 | 2274 | 582 | 235 | 5.7 |
+| 102 | right | held | 3 | 17996 | 9162 | 2.14/5.12 | 3.66/9.54 | 4.45/12.5 | 50.9 | 83.5 | 1.25 | 2278 | 557 | 217 | 2.1 |
+| 103 | right | held | 10 | 17984 | 9846 | 2.10/5.57 | 3.52/9.22 | 4.64/12.9 | 50.5 | 90.6 | 1.25 | 2272 | 550 | 216 | 22.0 |
+
+The limits are judged over the whole 120 s, though a few single seconds were over one. Nothing was starved, refused or left in doubt. "Waited" is again the seconds that all 32 vCPUs together waited for their host.
+The median is 9,162 per core, 8% below that at 28,000 on the other machine.
 
 ## A slow, uneven network
 
