@@ -70,10 +70,10 @@ The cause was not traced. Three nodes write 365 MB a second to one virtual disk,
 
 ## What did not run
 
-- The peaks at a rate that holds the limits for three minutes. The rates were those of earlier releases' short runs, and the misses were seen too late to change them. Do this first.
+- `peak-b` at a rate that holds the limits for three minutes, and 0.6.0 and the peers at [that of `peak-a`](#peak-a-at-a-lower-rate). The rates were those of earlier releases' short runs, and the misses were seen too late to change them. Do this first.
 - The third round of `spiral` and `silent`, for lack of time.
 - `--typed`, `--prefetch` and `--rewrite-share 1` of the realistic workloads, their peers, serial runs without a delay, and Ignite.
-- The cost of mirrors, with `./keelson torture mirror-cost`.
+- `./keelson torture mirror-cost` in turn, three times. It ran only [twice, side by side](../decisions/a-second-site.md#measurements).
 
 ## The machines and the commands
 
