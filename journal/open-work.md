@@ -35,7 +35,7 @@ The goals were missed. [One machine](measurements/the-figures-of-0-7.md) and [se
 
 - **Faults.** The known issues on offline reads, a full stack, busy carriers, a lagging site node and locks during a transfer were not worked on. Nor were those on starved nodes, sums and distant updates.
   A node [refills itself](decisions/a-node-refills-itself.md) after damage to its log or an index only if its disk is under about half full. Neither the simulation nor `keelson torture` has that repair.
-- **The second site** [meets its figures](decisions/a-second-site.md), but for one pair's p99, which was 19% longer with mirrors. After a long outage a take-over [goes back to before it](bugs/a-take-over-lost-the-history.md), until a mirror has the history too.
+- **The second site** [meets its figures](decisions/a-second-site.md). The evidence on p99 is weak: mirrors changed it by -17 to +10% on the final code, and by +19% in one earlier pair. After a long outage a take-over [goes back to before it](bugs/a-take-over-lost-the-history.md), until a mirror has the history too.
   A main site whose disks are all rolled back is outside the failure model, but its mirrors could stop it. Today it serves on, and [`awaitSecondSite` can confirm a commit that is then lost](measurements/independent-test-of-the-last-changes.md#finds).
 - **Areas:** [what is open](decisions/areas.md#open).
 - **[The daily tools](measurements/the-daily-tools.md).** Python's box query on a large ship takes 3.1 to 3.5 s from afar, against 3, and its redraw 4.1 to 5.2 ms, against 5. The object page's search and `backup --at` were not timed.
