@@ -11,7 +11,7 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 4. **`peak-b` stalls for seconds on one machine,** in 0.6.0 too, and [0.7.0 may be worse](measurements/the-figures-of-0-7.md): it refused 6,118 updates in one run, against 18 at most. Not traced.
 5. **Whether warm typed reads are slower than in 0.6.0.** A warm `get` is level, unless a member's constructor alters it. But `oo7`'s hot traversal took 5 to 42% longer in three pairs of three. Not traced.
 6. **[The record of the final code](measurements/the-record-of-the-final-code.md) did not pass whole.** Most audits fail the rule of a few attempts, since [quick updates race](decisions/quick-updates-race.md) up to 32 times and the rule allows 8. Either the race or the rule must change.
-   Two torture seeds and one simulation seed were traced to the rigs, which are not mended. The torture checker orders a *discarded* attempt in real time, and a simulated message keeps the rate of its link after that has been widened.
+   Two torture seeds were traced to [the checker](bugs/the-checker-ordered-a-discarded-attempt.md). Simulation seed 7408882 still fails, since a simulated message keeps the rate of its link after that has been widened.
    One torture seed was refused for disk space a moment before the gauge said so, and two audits had late calls.
 
 ## The main job

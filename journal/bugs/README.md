@@ -25,6 +25,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Small faults of the set-up, the archives and the object page](small-faults-of-set-up-and-pages.md)
 - [Three small faults of the codec](small-faults-of-the-codec.md)
 - [`status` blamed a node for its own slow start](status-blamed-a-node-for-its-own-start.md)
+- [The torture checker demanded an order that is not promised](the-checker-ordered-a-discarded-attempt.md)
 
 ## Of 0.6.0
 

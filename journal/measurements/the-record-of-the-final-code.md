@@ -14,7 +14,7 @@ The product is that of 43070fe3, unless a line says otherwise. Each run had eigh
 | The audit's 7 scenes | 1 | Too many attempts, late calls and two timeouts |
 | The 13 scenes of power cuts | 12 | `salvage`, whose checker is out of date |
 
-The lead read the corrected checker of `salvage`, found it as strict, and took it in after these runs. The other two rigs are unchanged, and nobody else has read the records behind the tester's verdicts on them.
+The lead read the corrected checker of `salvage`, found it as strict, and took it in after these runs. The torture checker was [corrected later](../bugs/the-checker-ordered-a-discarded-attempt.md). The simulation's link is unchanged, and nobody else has read the trace behind that verdict.
 
 ## Simulation
 

@@ -47,6 +47,20 @@ final class Run {
     return from != Long.MIN_VALUE && (tookEffect() || result == Result.THREW);
   }
 
+  /**
+   * From when on fresh runs must see all that this one saw. A discarded attempt may have read the
+   * values of a deferred commit, which bind others only once that is acknowledged.
+   */
+  long bindsFrom() {
+    long micros = to;
+    if (result == Result.ABORTED) {
+      for (Version read : reads) {
+        micros = read.writer.acknowledged() ? Math.max(micros, read.writer.to) : micros;
+      }
+    }
+    return micros;
+  }
+
   Span span() {
     return new Span(from, to);
   }

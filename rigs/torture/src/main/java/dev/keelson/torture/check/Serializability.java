@@ -67,13 +67,13 @@ final class Serializability {
    * Adds a chain of one node for each moment at which a run ended, which keeps the edges linear.
    */
   private void addTimeline(List<Run> runs, long skewMicros) {
-    long[] ends = runs.stream().mapToLong(run -> run.to).sorted().toArray();
+    long[] ends = runs.stream().mapToLong(Run::bindsFrom).sorted().toArray();
     int first = graph.addNodes(ends.length);
     for (int i = 1; i < ends.length; i++) {
       graph.addEdge(first + i - 1, first + i);
     }
     for (Run run : runs) {
-      graph.addEdge(run.index, first + countBelow(ends, run.to));
+      graph.addEdge(run.index, first + countBelow(ends, run.bindsFrom()));
       int endedBefore = run.mustBeFresh() ? countBelow(ends, run.from - skewMicros) : 0;
       if (endedBefore > 0) {
         graph.addEdge(first + endedBefore - 1, run.index);

@@ -178,6 +178,24 @@ class CheckerTest {
   }
 
   @Test
+  void aDeferredValueThatADiscardedAttemptSawBindsOthersOnceItIsAcknowledged() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(3).reads(X, 2).ends(ABORTED, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(2, SETUP).anomalies()).isEmpty();
+    new Tx(5).reads(X, SETUP).ends(COMMITTED, 51, 60);
+    assertThat(check(Duration.ZERO).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void whatACommittedRunSawBindsOthersAtOnce() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(3).reads(X, 2).ends(COMMITTED, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
   void allowsForSkewOnlyBetweenMachines() {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
     new Tx(3).by("far").reads(X, SETUP).ends(COMMITTED, 900, 910);
