@@ -3,6 +3,11 @@ package dev.keelson.torture.check;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.Event.Span;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a body, and what the checker has learned about it. */
@@ -52,10 +57,22 @@ final class Run {
    * values of a deferred commit, which bind others only once that is acknowledged.
    */
   long bindsFrom() {
+    if (result != Result.ABORTED) {
+      return to;
+    }
     long micros = to;
-    if (result == Result.ABORTED) {
-      for (Version read : reads) {
-        micros = read.writer.acknowledged() ? Math.max(micros, read.writer.to) : micros;
+    Set<Run> open = new HashSet<>();
+    Deque<Run> readers = new ArrayDeque<>(List.of(this));
+    while (!readers.isEmpty()) {
+      for (Version read : readers.pop().reads) {
+        Run writer = read.writer;
+        if (writer.to > to && open.add(writer)) {
+          if (!writer.acknowledged() || writer.from > to) {
+            return to; // It may not have been certain to commit, or had not even begun.
+          }
+          micros = Math.max(micros, writer.to);
+          readers.push(writer);
+        }
       }
     }
     return micros;

@@ -212,6 +212,8 @@ public sealed interface Event {
     ABORTED,
     /** Like {@link #ABORTED}, with an error that reached the caller. */
     FAILED,
-    IN_DOUBT
+    IN_DOUBT,
+    /** A read that was discarded or need not be fresh. It sees no deferred value. */
+    OBSERVED
   }
 }

@@ -146,7 +146,7 @@ final class Recorder {
 
   /** Records values that must be one snapshot, but need not be fresh. */
   void observe(Consumer<Attempt> body) {
-    outsideTransactions(Result.ABORTED, body);
+    outsideTransactions(Result.OBSERVED, body);
   }
 
   /** Records values that must be one snapshot, with every commit acknowledged before this call. */
@@ -203,7 +203,7 @@ final class Recorder {
 
     <T> long run(T target, BiConsumer<Attempt, ? super T> body) {
       if (run != 0) {
-        end(Result.ABORTED, 0, "");
+        end(mode == Mode.READ ? Result.OBSERVED : Result.ABORTED, 0, "");
       }
       Attempt attempt = new Attempt(lastRun.incrementAndGet());
       run = attempt.id;

@@ -188,6 +188,29 @@ class CheckerTest {
   }
 
   @Test
+  void findsADiscardedAttemptThatReadFromTheFuture() {
+    new Tx(3).reads(X, 2).ends(ABORTED, 20, 30);
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 40, 50);
+    assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void findsADiscardedAttemptThatReadWhatWasNotYetDecided() {
+    new Tx(4).reads(X, 3).ends(ABORTED, 20, 30);
+    new Tx(2).appends(Y, SETUP).ends(COMMITTED, 35, 40);
+    new Tx(3).appends(X, SETUP).reads(Y, 2).ends(COMMITTED, 10, 50);
+    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void whatAnOfflineViewSawBindsOthersAtOnce() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(3).reads(X, 2).ends(Result.OBSERVED, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
   void whatACommittedRunSawBindsOthersAtOnce() {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
     new Tx(3).reads(X, 2).ends(COMMITTED, 20, 30);
