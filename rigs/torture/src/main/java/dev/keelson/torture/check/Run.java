@@ -4,6 +4,7 @@ import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.Event.Span;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -64,8 +65,7 @@ final class Run {
     Set<Run> open = new HashSet<>();
     Deque<Run> readers = new ArrayDeque<>(List.of(this));
     while (!readers.isEmpty()) {
-      for (Version read : readers.pop().reads) {
-        Run writer = read.writer;
+      for (Run writer : readers.pop().predecessors()) {
         if (writer.to > to && open.add(writer)) {
           if (!writer.acknowledged() || writer.from > to) {
             return to; // It may not have been certain to commit, or had not even begun.
@@ -76,6 +76,20 @@ final class Run {
       }
     }
     return micros;
+  }
+
+  /** The writers of what it read, and of what it replaced if it took effect. */
+  private List<Run> predecessors() {
+    List<Run> writers = new ArrayList<>();
+    for (Version read : reads) {
+      writers.add(read.writer);
+    }
+    for (Version write : tookEffect() ? writes : NONE) {
+      if (write.previous != null) {
+        writers.add(write.previous.writer);
+      }
+    }
+    return writers;
   }
 
   Span span() {

@@ -208,7 +208,7 @@ public sealed interface Event {
     AUDITED,
     /** The body threw and its exception reached the caller: no effect, but a fresh snapshot. */
     THREW,
-    /** Rerun, conflicted, fenced, given up or offline: no effect, and a consistent snapshot. */
+    /** Rerun, conflicted, fenced or given up: no effect, and a consistent snapshot. */
     ABORTED,
     /** Like {@link #ABORTED}, with an error that reached the caller. */
     FAILED,

@@ -203,6 +203,14 @@ class CheckerTest {
   }
 
   @Test
+  void findsADiscardedAttemptThatReadAnOverwriteOfALaterCommit() {
+    new Tx(4).reads(X, 3).ends(ABORTED, 20, 30);
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 35, 40);
+    new Tx(3).writes(X, Change.OVERWRITE).ends(COMMITTED, 10, 50);
+    assertThat(audit(3, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
   void whatAnOfflineViewSawBindsOthersAtOnce() {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
     new Tx(3).reads(X, 2).ends(Result.OBSERVED, 20, 30);

@@ -10,10 +10,10 @@ class HistoryFileTest {
     assertThat(HistoryFile.FORMAT + " " + HistoryFile.CODEC.layout())
         .isEqualToNormalizingWhitespace(
             """
-            7 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
+            8 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
             OVERWRITE, DELETE] int)*), 3=(long [COMMITTED, AUDITED, THREW, ABORTED, FAILED,
-            IN_DOUBT] long long long long string), 4=(long [COMMITTED, AUDITED, THREW, ABORTED,
-            FAILED, IN_DOUBT] long long), 5=(longs (long long)), 6=(string (long long)),
+            IN_DOUBT, OBSERVED] long long long long string), 4=(long [COMMITTED, AUDITED, THREW, ABORTED,
+            FAILED, IN_DOUBT, OBSERVED] long long), 5=(longs (long long)), 6=(string (long long)),
             7=(longs longs longs (long long long)*), 8=(string string (long long) boolean
             string), 9=(string (long long)), 10=(string), 11=(), 20=(long string longs (long long)),
             21=(long [RELEASING, RELEASED, BREAKING, BROKEN] long), 22=(long long (long long)),
