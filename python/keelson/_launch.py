@@ -10,7 +10,7 @@ from pathlib import Path
 
 from ._errors import BridgeError
 
-RELEASE = "0.7.0"
+RELEASE = "0.8.0"
 _OLDEST_JAVA = 21
 
 

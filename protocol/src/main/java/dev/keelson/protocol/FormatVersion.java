@@ -14,7 +14,8 @@ public enum FormatVersion {
   V0_4("0.4.0", 5, 0, 0),
   V0_5("0.5.0", 6, 7, 7),
   V0_6("0.6.0", 7, 8, 8),
-  V0_7("0.7.0", 8, 9, 9);
+  V0_7("0.7.0", 8, 9, 9),
+  V0_8("0.8.0", 9, 10, 10);
 
   private static final FormatVersion[] ALL = values();
   public static final FormatVersion NEWEST = ALL[ALL.length - 1];

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(400)
 class PreviousReleaseTest {
-  private static final String PREVIOUS = "0.6.0";
+  private static final String PREVIOUS = "0.7.0";
   private static final String CHECKOUT =
       System.getenv().getOrDefault("KEELSON_PREVIOUS_RELEASE", "");
   private static final String OLD = CHECKOUT + "/target/lib/*";
