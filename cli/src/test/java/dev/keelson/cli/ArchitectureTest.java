@@ -15,6 +15,9 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.spi.FileSystemProvider;
 import java.util.Random;
 import java.util.Timer;
 import java.util.concurrent.Executor;
@@ -209,6 +212,28 @@ class ArchitectureTest {
         .should()
         .haveModifier(JavaModifier.SYNCHRONIZED)
         .check(PRODUCT);
+  }
+
+  /** Only an explicit "no" may delete or admit. {@code Device} checks the zeros that it gets. */
+  @Test
+  void noFailureOfAFileSystemIsTakenForAnAnswer() {
+    noClasses()
+        .that()
+        .haveNameNotMatching("dev.keelson.server.node.disk.io.Device")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "a call that hides errors, in place of FileFacts", ArchitectureTest::hidesErrors))
+        .check(PRODUCT);
+  }
+
+  private static boolean hidesErrors(JavaAccess<?> access) {
+    JavaClass owner = access.getTargetOwner();
+    String name = access.getName();
+    return (owner.isEquivalentTo(Files.class)
+            && name.matches("exists|notExists|is(Directory|RegularFile|SymbolicLink|.*able)"))
+        || (owner.isEquivalentTo(FileSystemProvider.class) && name.equals("exists"))
+        || (owner.isEquivalentTo(File.class) && !name.matches("<init>|toPath|.*[sS]eparator.*"));
   }
 
   /** Netty only logs what a listener or a task throws, and a future only keeps it. */

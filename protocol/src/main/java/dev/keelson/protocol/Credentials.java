@@ -172,7 +172,7 @@ public final class Credentials {
   private static List<String> revokedIn(Path folder, X509Certificate authority) throws IOException {
     Path file = folder.resolve(REVOKED_FILE);
     List<String> lines =
-        Files.exists(file)
+        FileFacts.exists(file)
             ? Files.readString(file).replace("\uFEFF", "").lines().toList()
             : List.of();
     if (lines.isEmpty() || !lines.getFirst().startsWith(AUTHORITY)) {
@@ -393,7 +393,7 @@ public final class Credentials {
   }
 
   private static Path existing(Path file) throws IOException {
-    if (!Files.isReadable(file)) {
+    if (!FileFacts.isReadable(file)) {
       throw new IOException(file + " is missing or cannot be read");
     }
     return file;

@@ -58,7 +58,7 @@ public final class Renewable<T> {
     for (String name : List.of("ca.pem", "cert.pem", "key.pem", Credentials.REVOKED_FILE)) {
       Path file = folder.resolve(name);
       contents.add(
-          ByteBuffer.wrap(Files.isReadable(file) ? Files.readAllBytes(file) : new byte[0]));
+          ByteBuffer.wrap(FileFacts.isReadable(file) ? Files.readAllBytes(file) : new byte[0]));
     }
     return contents;
   }

@@ -1,6 +1,7 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,7 +33,7 @@ public final class BackupReader implements AutoCloseable {
   private Section.@Nullable End end;
 
   public static BackupReader open(Path file, Meter meter) throws IOException {
-    if (Files.isDirectory(file)) {
+    if (FileFacts.isDirectory(file)) {
       throw new IOException(file + " is a folder, not a Keelson backup");
     }
     InputStream in = Files.newInputStream(file);

@@ -2,6 +2,7 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,7 +73,7 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
-    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+    if (FileFacts.isTaken(file)) {
       throw new FileAlreadyExistsException(file.toString());
     }
     this.file = file;
@@ -199,13 +200,13 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   private static FileChannel claim(Path partial) throws IOException {
-    if (Files.exists(partial, LinkOption.NOFOLLOW_LINKS) && !PrivateFiles.isPrivate(partial)) {
+    if (FileFacts.isTaken(partial) && !PrivateFiles.isPrivate(partial)) {
       // A new mode would not do: others may have changed the file, or still hold it open.
       try (var _ = lock(partial)) {
         Files.delete(partial);
       }
     }
-    if (!Files.exists(partial, LinkOption.NOFOLLOW_LINKS)) {
+    if (!FileFacts.isTaken(partial)) {
       PrivateFiles.newFile(partial).close();
     }
     return lock(partial);
@@ -213,7 +214,7 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Opens a file that is the beginning of a backup, and that no other run is writing. */
   private static FileChannel lock(Path partial) throws IOException {
-    if (!Files.isRegularFile(partial, LinkOption.NOFOLLOW_LINKS)) {
+    if (!FileFacts.isRegularFile(partial, LinkOption.NOFOLLOW_LINKS)) {
       throw inTheWay(partial);
     }
     FileChannel channel =

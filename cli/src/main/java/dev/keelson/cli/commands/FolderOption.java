@@ -2,7 +2,7 @@ package dev.keelson.cli.commands;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.local.LocalCluster;
-import java.nio.file.Files;
+import dev.keelson.protocol.FileFacts;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,7 +23,9 @@ public final class FolderOption {
     if (folder != null) {
       return new ClusterFolder(folder);
     }
-    boolean local = !Files.exists(DEFAULT) && LocalCluster.exists(LocalCluster.defaultFolder());
+    boolean local =
+        !FileFacts.unchecked(() -> FileFacts.exists(DEFAULT))
+            && LocalCluster.exists(LocalCluster.defaultFolder());
     return new ClusterFolder(local ? LocalCluster.defaultFolder() : DEFAULT);
   }
 }

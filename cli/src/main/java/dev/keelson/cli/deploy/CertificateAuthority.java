@@ -1,6 +1,7 @@
 package dev.keelson.cli.deploy;
 
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.node.net.Addresses;
 import java.io.ByteArrayOutputStream;
@@ -215,11 +216,11 @@ public final class CertificateAuthority {
             old, scope == null ? nameOf(old) : scope.addTo(nameOf(old)), newSerial(), life, host);
     Path browser = folder.resolve("browser.p12");
     Path password = folder.resolve("browser.password");
-    if (Files.exists(browser) && Files.exists(password)) {
+    if (FileFacts.exists(browser) && FileFacts.exists(password)) {
       var issued = new Issued(certificate, renewed, Credentials.load(folder).key());
       PrivateFiles.replace(browser, issued.toPkcs12(Files.readString(password).strip()));
     }
-    if (Files.exists(folder.resolve("ca.pem"))) {
+    if (FileFacts.exists(folder.resolve("ca.pem"))) {
       replaceCertificateIn(folder);
     }
     replace(file, renewed);

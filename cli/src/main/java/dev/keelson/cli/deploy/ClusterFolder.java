@@ -2,6 +2,7 @@ package dev.keelson.cli.deploy;
 
 import dev.keelson.cli.deploy.CertificateAuthority.Scope;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.StartupException;
@@ -87,7 +88,7 @@ public record ClusterFolder(Path path) {
         earlier.withForerunners().stream()
             .map(one -> one.path.toAbsolutePath().toString())
             .toList());
-    if (Files.exists(earlier.issuedFile())) {
+    if (FileFacts.exists(earlier.issuedFile())) {
       PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
     }
     PrivateFiles.append(sitesFile(), lines(earlier.sitesFile()));
@@ -127,12 +128,12 @@ public record ClusterFolder(Path path) {
 
   /** Whether it has an authority, whose notes can be read. */
   public boolean isReadable() {
-    return Files.isReadable(authorityFolder());
+    return FileFacts.unchecked(() -> FileFacts.isReadable(authorityFolder()));
   }
 
   /** Whether it has an authority, and can take notes. */
   public boolean isWritable() {
-    return Files.isWritable(authorityFolder());
+    return FileFacts.unchecked(() -> FileFacts.isWritable(authorityFolder()));
   }
 
   /** Notes, here and in the forerunners, where another cluster with this authority is to run. */
@@ -203,7 +204,7 @@ public record ClusterFolder(Path path) {
       throw new IllegalArgumentException(name + " is a site node's name. Choose another");
     }
     CertificateAuthority.Issued issued = authority().issue(holder, life, database());
-    if (Files.isWritable(issuedFile())) {
+    if (FileFacts.isWritable(issuedFile())) {
       PrivateFiles.append(issuedFile(), List.of(name));
       String key = Credentials.keyNameOf(issued.certificate());
       String day = LocalDate.now(ZoneOffset.UTC).toString();
@@ -224,7 +225,7 @@ public record ClusterFolder(Path path) {
   public OptionalInt nodeWithKey(String key) throws IOException {
     for (int node : key.startsWith(Credentials.KEY_PREFIX) ? nodes() : List.<Integer>of()) {
       Path file = configFile(node).resolveSibling("credentials").resolve("cert.pem");
-      if (Files.exists(file)
+      if (FileFacts.exists(file)
           && Credentials.keyNameOf(CertificateAuthority.readCertificate(file)).equals(key)) {
         return OptionalInt.of(node);
       }
@@ -238,7 +239,7 @@ public record ClusterFolder(Path path) {
 
   /** Whether the folder lists the names that it has issued. One that 0.1.0 made does not. */
   public boolean listsNames() {
-    return Files.exists(issuedFile());
+    return FileFacts.unchecked(() -> FileFacts.exists(issuedFile()));
   }
 
   /** Whether that is a name which this folder has issued, to a node or to anyone else. */
@@ -249,7 +250,7 @@ public record ClusterFolder(Path path) {
   }
 
   public boolean isSecured() {
-    return Files.isDirectory(authorityFolder());
+    return FileFacts.unchecked(() -> FileFacts.isDirectory(authorityFolder()));
   }
 
   public CertificateAuthority authority() throws IOException {
@@ -298,13 +299,14 @@ public record ClusterFolder(Path path) {
 
   /** The nodes that have a folder here, in order. */
   public List<Integer> nodes() {
-    if (!Files.isDirectory(path)) {
+    if (!FileFacts.unchecked(() -> FileFacts.isDirectory(path))) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(path)) {
       return nodeNumbers(
               files
-                  .filter(folder -> Files.exists(folder.resolve(CONFIG)))
+                  .filter(
+                      folder -> FileFacts.unchecked(() -> FileFacts.exists(folder.resolve(CONFIG))))
                   .map(folder -> String.valueOf(folder.getFileName())))
           .sorted()
           .toList();
@@ -349,7 +351,7 @@ public record ClusterFolder(Path path) {
       String host = Addresses.parse(config.advertise()).getHostString();
       authority()
           .issueNode(
-              config.node(), new Scope(config.database(), Files.exists(exclusiveFile())), host)
+              config.node(), new Scope(config.database(), FileFacts.exists(exclusiveFile())), host)
           .writeTo(folder.resolve(credentials));
       config = config.withCredentials(credentials);
     }
@@ -361,7 +363,7 @@ public record ClusterFolder(Path path) {
   public Path addSite(String name, String group, String listen, List<String> cluster)
       throws IOException {
     Path target = path.resolve(name);
-    if (Files.exists(target.resolve(CONFIG))) {
+    if (FileFacts.exists(target.resolve(CONFIG))) {
       return target;
     }
     String credentials = isSecured() ? "credentials" : null;
@@ -379,7 +381,7 @@ public record ClusterFolder(Path path) {
     }
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
     PrivateFiles.syncFolderOf(Files.move(folder, target));
-    if (Files.isWritable(issuedFile())) {
+    if (FileFacts.isWritable(issuedFile())) {
       PrivateFiles.append(sitesFile(), List.of(name));
       PrivateFiles.append(issuedFile(), List.of(name));
     }
@@ -394,7 +396,7 @@ public record ClusterFolder(Path path) {
   /** The group that a site node's certificate in this folder names, or empty. */
   public String groupOfSite(String name) throws IOException {
     Path credentials = path.resolve(name).resolve("credentials");
-    return Files.isDirectory(credentials)
+    return FileFacts.isDirectory(credentials)
         ? Credentials.subjectOf(Credentials.load(credentials).certificate()).group()
         : "";
   }
@@ -422,7 +424,7 @@ public record ClusterFolder(Path path) {
     boolean isNode = Credentials.subjectOf(old).isNode();
     Scope scope =
         !isNode || isOfNodeHere(old)
-            ? new Scope(database(), isNode && (isWithAllNodes || Files.exists(exclusiveFile())))
+            ? new Scope(database(), isNode && (isWithAllNodes || FileFacts.exists(exclusiveFile())))
             : null;
     return authority().renew(credentials, life, host, scope);
   }
@@ -435,7 +437,7 @@ public record ClusterFolder(Path path) {
   public boolean wouldBecomeExclusive(List<Path> credentials) throws IOException {
     Set<String> left = new HashSet<>(nodes().stream().map(CertificateAuthority::nodeName).toList());
     revoked().forEach(left::remove);
-    if (left.isEmpty() || database() == 0 || Files.exists(exclusiveFile()) || !isWritable()) {
+    if (left.isEmpty() || database() == 0 || FileFacts.exists(exclusiveFile()) || !isWritable()) {
       return false;
     }
     for (Path one : credentials) {
@@ -456,7 +458,7 @@ public record ClusterFolder(Path path) {
   private boolean isOfNodeHere(X509Certificate certificate) throws IOException {
     String name = Credentials.subjectOf(certificate).name();
     return isNodeName(name)
-        && Files.exists(path.resolve(name, "credentials", "cert.pem"))
+        && FileFacts.exists(path.resolve(name, "credentials", "cert.pem"))
         && certificateIn(path.resolve(name, "credentials"))
             .getPublicKey()
             .equals(certificate.getPublicKey());
@@ -488,7 +490,7 @@ public record ClusterFolder(Path path) {
   }
 
   private static List<String> lines(Path file) throws IOException {
-    return Files.exists(file) ? Files.readAllLines(file) : List.of();
+    return FileFacts.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
   public void noteRevoked(List<String> names) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
@@ -104,10 +105,10 @@ public record FoundingTicket(
   /** Founds the database if a valid ticket lies beside these settings and the node is unused. */
   public static void redeem(Path configFile, NodeConfig config, Instant now) throws IOException {
     Path file = configFile.resolveSibling(FILE);
-    if (!Files.exists(file) && Files.exists(aside(file))) {
+    if (!FileFacts.exists(file) && FileFacts.exists(aside(file))) {
       moveBack(file); // The last start ended before it had founded anything.
     }
-    if (!Files.exists(file)) {
+    if (!FileFacts.exists(file)) {
       return;
     }
     FoundingTicket ticket;

@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -43,7 +44,7 @@ public final class PrivateFiles {
 
   private static void createParents(Path path) throws IOException {
     Path parent = path.getParent();
-    if (parent != null && !Files.isDirectory(parent)) {
+    if (parent != null && !FileFacts.isDirectory(parent)) {
       createParents(parent);
       Files.createDirectories(parent);
       syncFolderOf(parent);
@@ -143,7 +144,7 @@ public final class PrivateFiles {
 
   /** Adds lines to a file, which it creates if need be. A torn last line does not swallow them. */
   static void append(Path file, List<String> lines) throws IOException {
-    if (!Files.exists(file)) {
+    if (!FileFacts.exists(file)) {
       newFile(file).close();
     }
     byte[] before = Files.readAllBytes(file);

@@ -8,6 +8,7 @@ import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.disk.HistoryLimits;
@@ -17,7 +18,6 @@ import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,7 +169,7 @@ public final class LocalCluster implements AutoCloseable {
             spec.replication);
     try {
       ClusterFolder folder = new ClusterFolder(path);
-      if (!Files.isDirectory(path)) {
+      if (!FileFacts.isDirectory(path)) {
         PrivateFiles.newFolder(path);
       }
       if (spec.tls) {

@@ -4,6 +4,7 @@ import dev.keelson.cli.Main;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.protocol.FileFacts;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,7 +65,7 @@ public final class NodeProcess {
   private List<String> command(LocalCluster.Spec spec) throws IOException {
     List<String> command = new ArrayList<>();
     if (spec.lasting) {
-      command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+      command.add(FileFacts.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     }
     if (spec.cpus != null) {
       command.addAll(List.of("taskset", "-c", spec.cpus));

@@ -1,5 +1,6 @@
 package dev.keelson.server.node;
 
+import dev.keelson.protocol.FileFacts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ public final class WallClock {
   }
 
   private static long offsetMillis() {
-    if (FILE == null || !Files.exists(FILE)) {
+    if (FILE == null || !FileFacts.unchecked(() -> FileFacts.exists(FILE))) {
       return 0;
     }
     try {

@@ -10,9 +10,9 @@ import dev.keelson.cli.health.Survey;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.node.health.Health;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -82,7 +82,7 @@ final class RenewCommand extends Subcommand {
 
   /** Only the cluster knows of a node whose folder has been moved away. None if it is silent. */
   private static List<Integer> nodesWithoutFolder(ClusterFolder cluster) throws IOException {
-    if (cluster.addresses().isEmpty() || !Files.isDirectory(cluster.admin())) {
+    if (cluster.addresses().isEmpty() || !FileFacts.isDirectory(cluster.admin())) {
       return List.of();
     }
     ClientOptions options = ClientOptions.of(cluster.addresses().toArray(String[]::new));

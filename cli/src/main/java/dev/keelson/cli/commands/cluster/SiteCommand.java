@@ -7,11 +7,11 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -101,7 +101,7 @@ public final class SiteCommand {
       ClusterFolder cluster = folder.get();
       if (options.credentials() != null
           ? !cluster.hasIssued(options.credentials())
-          : cluster.isSecured() || !Files.isDirectory(cluster.path())) {
+          : cluster.isSecured() || !FileFacts.isDirectory(cluster.path())) {
         throw new CommandException(
             cluster.path() + " is not this cluster's folder. Give the --folder that `init` made.");
       }

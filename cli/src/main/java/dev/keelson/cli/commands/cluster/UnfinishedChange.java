@@ -2,6 +2,7 @@ package dev.keelson.cli.commands.cluster;
 
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.protocol.FileFacts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,8 @@ public final class UnfinishedChange {
   }
 
   private static Stream<Integer> nodesOf(LocalCluster cluster, int outgoing) {
-    return cluster.nodes().stream().filter(node -> Files.exists(mark(cluster, node, outgoing)));
+    return cluster.nodes().stream()
+        .filter(node -> FileFacts.unchecked(() -> FileFacts.exists(mark(cluster, node, outgoing))));
   }
 
   private static Path mark(LocalCluster cluster, int node, int outgoing) {

@@ -2,7 +2,6 @@ package dev.keelson.cli.commands.data;
 
 import static dev.keelson.cli.console.Printable.printable;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.keelson.cli.commands.ConnectionOptions;
@@ -18,6 +17,7 @@ import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.cli.transfer.Selection;
 import dev.keelson.cli.transfer.UnfinishedRestore;
 import dev.keelson.client.Database;
+import dev.keelson.protocol.FileFacts;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -115,11 +115,11 @@ public final class ExportCommand extends Subcommand {
 
   /** The file appears only once it is whole and on disk. */
   private Exporter.Result exportToFile(Path file, Reporter reporter) throws IOException {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
+    if (FileFacts.exists(file) && !FileFacts.isRegularFile(file)) {
       throw new CommandException(
           file + " is not a file. Leave it out to write to standard output.");
     }
-    if (Files.exists(file, NOFOLLOW_LINKS) && !force) {
+    if (FileFacts.isTaken(file) && !force) {
       throw new CommandException(file + " already exists. Give --force to replace it.");
     }
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());

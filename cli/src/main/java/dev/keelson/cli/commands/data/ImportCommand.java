@@ -11,6 +11,7 @@ import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.Client;
+import dev.keelson.protocol.FileFacts;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +45,7 @@ public final class ImportCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Path file = source.file();
-    if (file != null && Files.isDirectory(file)) {
+    if (file != null && FileFacts.isDirectory(file)) {
       throw new CommandException(file + " is a folder. Give a JSON Lines file.");
     } else if (file != null && TransferOptions.isCsv(file)) {
       throw new CommandException(

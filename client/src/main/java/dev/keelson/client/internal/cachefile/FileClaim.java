@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.KeelsonException;
+import dev.keelson.protocol.FileFacts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.OverlappingFileLockException;
@@ -64,8 +65,8 @@ public final class FileClaim implements AutoCloseable {
   }
 
   /** Whether a client has ever had its cache file here. */
-  static boolean wasEverTaken(Path path) {
-    return Files.exists(lockFileOf(path));
+  static boolean wasEverTaken(Path path) throws IOException {
+    return FileFacts.exists(lockFileOf(path));
   }
 
   @Override
@@ -81,7 +82,7 @@ public final class FileClaim implements AutoCloseable {
   private static FileClaim lock(Path path, String kind) throws IOException {
     Path lockFile = lockFileOf(path);
     RecordFile.createPrivate(lockFile);
-    if (!Files.isRegularFile(lockFile)) {
+    if (!FileFacts.isRegularFile(lockFile)) {
       throw new IOException(lockFile + " is in the way of its lock file. Choose another path.");
     }
     RandomAccessFile lock = new RandomAccessFile(lockFile.toFile(), "rw");
@@ -106,10 +107,10 @@ public final class FileClaim implements AutoCloseable {
     Path absolute = given.toAbsolutePath();
     Path folder = Files.createDirectories(Objects.requireNonNull(absolute.getParent()));
     Path path = folder.toRealPath().resolve(absolute.getFileName());
-    if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+    if (FileFacts.isSymbolicLink(path) && !FileFacts.exists(path)) {
       Files.newByteChannel(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
     }
-    return Files.exists(path) ? path.toRealPath() : path;
+    return FileFacts.exists(path) ? path.toRealPath() : path;
   }
 
   private static Path lockFileOf(Path path) {

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import dev.keelson.protocol.ObjectSet;
 import java.io.IOException;
@@ -148,10 +149,10 @@ final class OwnCommitNote {
   }
 
   private void read() throws IOException {
-    if (Files.isRegularFile(path) && Files.size(path) == 0) {
+    if (FileFacts.isRegularFile(path) && Files.size(path) == 0) {
       return;
     }
-    if (!Files.isRegularFile(path) || Files.size(path) < HEAD_BYTES || !startsWithMagic()) {
+    if (!FileFacts.isRegularFile(path) || Files.size(path) < HEAD_BYTES || !startsWithMagic()) {
       throw new IOException("another file is in the way");
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path)).position(Long.BYTES);

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.protocol.FileFacts;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -88,8 +89,8 @@ public final class RecordFile implements AutoCloseable {
    * of a new one. That is part of the magic, if anything, or the header's length in zeros.
    */
   public static boolean isOurs(Path path) throws IOException {
-    if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
-      return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
+    if (!FileFacts.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      return !FileFacts.isTaken(path);
     }
     // Unlike a channel, this stream also works on an interrupted thread.
     try (var in = new FileInputStream(path.toFile())) {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 
 import dev.keelson.client.internal.platform.RevokedNodes.Accusation;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -43,7 +44,7 @@ final class RevokedNodesFile {
     Path file = folder.resolve(NAME);
     try {
       return entry
-          .matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "")
+          .matcher(FileFacts.exists(file) ? Files.readString(file, ISO_8859_1) : "")
           .results()
           .map(found -> new Accusation(found.group(1), found.group(2)))
           .toList();

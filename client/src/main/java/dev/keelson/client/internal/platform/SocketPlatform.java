@@ -3,6 +3,7 @@ package dev.keelson.client.internal.platform;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.SiteAddress;
 import java.io.File;
@@ -151,7 +152,7 @@ public final class SocketPlatform implements Platform {
   private static void prepareForShortageOfFiles() {
     File ofTheJdk = new File(System.getProperty("java.home"), "lib/modules");
     try {
-      if (ofTheJdk.canRead()) {
+      if (FileFacts.isReadable(ofTheJdk.toPath())) {
         new FileInputStream(ofTheJdk).close(); // This fails without breaking a class.
       }
       SocketChannel.open().close();

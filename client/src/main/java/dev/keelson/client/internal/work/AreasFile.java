@@ -2,6 +2,7 @@ package dev.keelson.client.internal.work;
 
 import dev.keelson.client.internal.cachefile.FileClaim;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
@@ -28,7 +29,7 @@ final class AreasFile {
 
   Rights read() throws IOException {
     try {
-      return Files.exists(path) ? CODEC.decode(Files.readAllBytes(path)).rights() : Rights.FULL;
+      return FileFacts.exists(path) ? CODEC.decode(Files.readAllBytes(path)).rights() : Rights.FULL;
     } catch (MalformedException e) {
       throw new IOException(path + " is damaged. An edit with the cluster in reach mends it", e);
     }
@@ -38,7 +39,7 @@ final class AreasFile {
     byte[] bytes = CODEC.encode(Reply.Scope.of(rights));
     if (rights.areas().isEmpty()) {
       Files.deleteIfExists(path);
-    } else if (!Files.exists(path) || !Arrays.equals(Files.readAllBytes(path), bytes)) {
+    } else if (!FileFacts.exists(path) || !Arrays.equals(Files.readAllBytes(path), bytes)) {
       FileClaim.createPrivate(path);
       Files.write(
           path,

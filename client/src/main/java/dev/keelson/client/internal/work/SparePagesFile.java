@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.client.internal.cachefile.FileClaim;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -35,7 +36,7 @@ final class SparePagesFile {
 
   /** None if the file is missing, damaged or a copy. */
   SparePages.Range read() throws IOException {
-    if (!Files.isRegularFile(path) || Files.size(path) != BYTES) {
+    if (!FileFacts.isRegularFile(path) || Files.size(path) != BYTES) {
       return SparePages.Range.NONE;
     }
     ByteBuffer content = ByteBuffer.allocate(BYTES);
@@ -49,9 +50,9 @@ final class SparePagesFile {
 
   /** The disk has it when this returns. Another program's file stays as it is. */
   void write(SparePages.Range range) throws IOException {
-    boolean isNew = Files.notExists(path);
+    boolean isNew = !FileFacts.exists(path);
     FileClaim.createPrivate(path);
-    if (!Files.isRegularFile(path)) {
+    if (!FileFacts.isRegularFile(path)) {
       throw new IOException("it is not a regular file");
     }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.work;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cachefile.FileClaim;
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
@@ -21,7 +22,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
     try {
       WorkFile opened = new WorkFile(FileClaim.take(given, "session's file", path -> {}));
       try {
-        if (!Files.notExists(opened.path)) {
+        if (FileFacts.exists(opened.path)) {
           opened.read(steps);
         }
         return opened;
@@ -169,7 +169,11 @@ public final class WorkFile implements StepStore, AutoCloseable {
 
   @Override
   public boolean isUncertain() {
-    return isUncertain || !Files.isRegularFile(path); // Steps in a deleted file would not last.
+    try {
+      return isUncertain || !FileFacts.isRegularFile(path); // Steps in a deleted file do not last.
+    } catch (IOException unknown) {
+      return true;
+    }
   }
 
   public boolean mayHoldFailedStep() {
@@ -206,13 +210,11 @@ public final class WorkFile implements StepStore, AutoCloseable {
 
   /** Writes a session's file under a free name beside this one, and returns that. */
   public Path writeBeside(Step whole) {
-    Path free =
-        Stream.iterate(1, number -> number + 1)
-            .map(number -> path.resolveSibling(path.getFileName() + ".kept-" + number))
-            .filter(name -> !Files.exists(name))
-            .findFirst()
-            .orElseThrow();
+    Path free = path.resolveSibling(path.getFileName() + ".kept-1");
     try {
+      for (int number = 2; FileFacts.exists(free); number++) {
+        free = path.resolveSibling(path.getFileName() + ".kept-" + number);
+      }
       writeNew(free, Step.CODEC.encode(whole));
       syncFolder();
       return free;
@@ -330,7 +332,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
       from.setLength(size); // Unlike a rewrite, this works on a full disk.
       from.getFD().sync();
     }
-    if (Files.isRegularFile(successor())) {
+    if (FileFacts.isRegularFile(successor())) {
       Files.delete(successor());
     }
     onWritten();

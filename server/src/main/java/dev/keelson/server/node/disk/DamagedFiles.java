@@ -24,7 +24,7 @@ public final class DamagedFiles {
     return path;
   }
 
-  public boolean areKept() {
+  public boolean areKept() throws IOException {
     return DataFolder.isUsed(path);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.node.disk.io.DiskReads;
@@ -92,8 +93,8 @@ final class DataFolder implements Closeable {
     }
   }
 
-  static boolean isUsed(Path path) {
-    return Files.exists(markerIn(path));
+  static boolean isUsed(Path path) throws IOException {
+    return FileFacts.exists(markerIn(path));
   }
 
   /** Locks a used folder, whichever node's it is, and leaves it as it is. */
@@ -127,7 +128,7 @@ final class DataFolder implements Closeable {
     }
     try (folder) {
       folder.takeLock();
-      if (Files.exists(folder.retiredNote()) || Files.exists(folder.quarantineNote())) {
+      if (FileFacts.exists(folder.retiredNote()) || FileFacts.exists(folder.quarantineNote())) {
         throw new UnusableFolderException(path + " must not be used again");
       }
       Path aside = Files.createDirectories(damagedIn(folder.path));
@@ -190,7 +191,7 @@ final class DataFolder implements Closeable {
 
   /** Writes the note of its retirement under a name that has no effect. */
   void prepareToRetire(long successor) throws IOException {
-    if (Files.isDirectory(retiredNote())) {
+    if (FileFacts.isDirectory(retiredNote())) {
       throw new FileAlreadyExistsException(retiredNote().toString());
     }
     DurableFiles.replace(
@@ -202,7 +203,7 @@ final class DataFolder implements Closeable {
    * Keeps nodes from opening the folder again, and returns what they are told. Salvage still can.
    */
   UnusableFolderException retire() throws IOException {
-    if (!Files.isRegularFile(retiredNote())) {
+    if (!FileFacts.isRegularFile(retiredNote())) {
       Files.move(preparedNote(), retiredNote(), StandardCopyOption.ATOMIC_MOVE);
     }
     DurableFiles.syncFolderOf(retiredNote());
@@ -246,7 +247,7 @@ final class DataFolder implements Closeable {
 
   private void claim(Furnisher furnisher) throws IOException {
     Path draft = DurableFiles.draftOf(markerIn(path));
-    if (!isUsed(path) && !Files.exists(draft)) {
+    if (!isUsed(path) && !FileFacts.exists(draft)) {
       checkEmpty();
     }
     if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
@@ -258,9 +259,9 @@ final class DataFolder implements Closeable {
       }
     }
     takeLock();
-    if (Files.exists(retiredNote())) {
+    if (FileFacts.exists(retiredNote())) {
       throw retired();
-    } else if (Files.exists(quarantineNote())) {
+    } else if (FileFacts.exists(quarantineNote())) {
       throw new UnusableFolderException(
           path
               + " must not be used. "
@@ -289,7 +290,7 @@ final class DataFolder implements Closeable {
 
   /** Keeps nodes out without writing, for the disk may be full or mounted read-only. */
   private void shareLock() throws IOException {
-    if (Files.exists(path.resolve("lock"))) { // A running node has made it.
+    if (FileFacts.exists(path.resolve("lock"))) { // A running node has made it.
       lock = FileChannel.open(path.resolve("lock"), READ);
       if (lock.tryLock(0, Long.MAX_VALUE, true) == null) {
         throw inUse();

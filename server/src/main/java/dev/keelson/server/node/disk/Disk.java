@@ -186,7 +186,7 @@ public final class Disk implements Closeable {
   }
 
   /** Whether a node has made this folder its own. */
-  public static boolean isUsed(Path folder) {
+  public static boolean isUsed(Path folder) throws IOException {
     return DataFolder.isUsed(folder);
   }
 

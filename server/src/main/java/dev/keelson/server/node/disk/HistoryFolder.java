@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.ClockCache;
@@ -87,7 +88,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     if (!store.isStopped()) {
       DurableFiles.syncFolderOf(Files.createDirectories(folder));
     }
-    for (Path file : Files.exists(folder) ? DurableFiles.list(folder) : List.<Path>of()) {
+    for (Path file : FileFacts.exists(folder) ? DurableFiles.list(folder) : List.<Path>of()) {
       String name = String.valueOf(file.getFileName());
       if (name.matches("[0-9a-f]{16}")) {
         long number = HexFormat.fromHexDigitsToLong(name);
@@ -237,10 +238,15 @@ final class HistoryFolder implements HistoryStore, Closeable {
             .filter(file -> !shared.contains(file.getKey()))
             .mapToLong(file -> file.getValue().bytes())
             .sum()
-        + unfinished.stream()
-            .filter(file -> !files.containsKey(file))
-            .mapToLong(file -> pathOf(file).toFile().length())
-            .sum();
+        + unfinishedBytes();
+  }
+
+  private long unfinishedBytes() throws IOException {
+    long bytes = 0;
+    for (long file : unfinished) {
+      bytes += files.containsKey(file) ? 0 : FileFacts.sizeOrZero(pathOf(file));
+    }
+    return bytes;
   }
 
   Space.Clearable clearable() {

@@ -135,7 +135,7 @@ class LostCapacityTest {
       Checkpoint.Contents contents =
           table -> {
             table.visit(64, 1, large, 0, large.length);
-            seen.add(store.unfinishedBytes());
+            seen.add(assertDoesNotThrow(store::unfinishedBytes));
           };
       store.store(
           new Checkpoint(() -> new byte[0], List.of(), contents), new LogPosition(3, 8192, 17));

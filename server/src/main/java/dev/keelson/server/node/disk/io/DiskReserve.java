@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.keelson.protocol.FileFacts;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -48,7 +49,7 @@ public final class DiskReserve {
 
   public DiskReserve(Path folder) throws IOException {
     file = folder.resolve("reserve");
-    bytes = Files.exists(file) ? Files.size(file) : 0;
+    bytes = FileFacts.sizeOrZero(file);
   }
 
   /** Gives a start on a full disk the room that it needs, before any thread is there to do so. */

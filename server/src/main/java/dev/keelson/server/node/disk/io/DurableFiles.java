@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk.io;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,7 +19,7 @@ public final class DurableFiles {
 
   /** Syncs a file's contents, or a folder's list of names where the file system can. */
   public static void sync(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
+    if (!FileFacts.isDirectory(path)) {
       try (FileChannel channel = FileChannel.open(path, READ)) {
         channel.force(true);
       }

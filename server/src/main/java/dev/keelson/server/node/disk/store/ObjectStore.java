@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk.store;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
@@ -16,7 +17,6 @@ import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -322,7 +322,7 @@ public final class ObjectStore implements Closeable {
   }
 
   /** What the tables take that are being written. It asks the file system. */
-  public long unfinishedBytes() {
+  public long unfinishedBytes() throws IOException {
     return tables.unfinishedBytes();
   }
 
@@ -401,7 +401,7 @@ public final class ObjectStore implements Closeable {
   }
 
   private void recover() throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (!FileFacts.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
     if (!stopped) {

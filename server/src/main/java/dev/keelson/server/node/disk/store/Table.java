@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk.store;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.ClockCache;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +57,7 @@ public final class Table implements Closeable {
     this.reads = reads;
     this.number = number;
     this.path = path;
-    bytes = Files.notExists(path) ? 0 : Files.size(path);
+    bytes = FileFacts.sizeOrZero(path);
     handle = openTables.slot(OpenTable::release);
   }
 
@@ -135,7 +135,7 @@ public final class Table implements Closeable {
 
   /** Checks that the file reaches this far. */
   void verifyLength(long least) throws IOException {
-    if (Files.notExists(path)) {
+    if (!FileFacts.exists(path)) {
       throw UnusableFolderException.damaged(path, "it is missing");
     } else if (bytes < least) {
       throw UnusableFolderException.damaged(path, "it is cut short");

@@ -2,6 +2,7 @@ package dev.keelson.server.node.disk.store;
 
 import static java.util.Comparator.comparingLong;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
@@ -83,8 +84,12 @@ public final class Tables implements Closeable {
   }
 
   /** What the tables take that are being written. */
-  long unfinishedBytes() {
-    return unfinished.stream().mapToLong(number -> pathOf(number).toFile().length()).sum();
+  long unfinishedBytes() throws IOException {
+    long bytes = 0;
+    for (long number : unfinished) {
+      bytes += FileFacts.sizeOrZero(pathOf(number));
+    }
+    return bytes;
   }
 
   /** A table that has been written. */

@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk.wal;
 
+import dev.keelson.protocol.FileFacts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,7 +24,7 @@ public final class FsyncDelay {
   private FsyncDelay() {}
 
   static void await() throws IOException, InterruptedException {
-    if (FILE == null || !Files.exists(FILE)) {
+    if (FILE == null || !FileFacts.exists(FILE)) {
       return;
     }
     try {

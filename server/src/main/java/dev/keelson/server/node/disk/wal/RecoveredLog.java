@@ -1,5 +1,6 @@
 package dev.keelson.server.node.disk.wal;
 
+import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.node.disk.io.DirectIo;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
@@ -8,7 +9,6 @@ import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   }
 
   private void checkAll(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (!FileFacts.isDirectory(folder)) {
       throw UnusableFolderException.damaged(folder, "it is missing");
     }
     LogPosition mark = LogMark.read(reads, folder);
