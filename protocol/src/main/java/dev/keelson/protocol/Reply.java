@@ -29,10 +29,10 @@ public sealed interface Reply {
       long identity,
       boolean trusted,
       List<String> gateways,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<TakeOver> takeOvers,
-      @Since(value = FormatVersion.V0_7, droppable = true) long sharedThrough,
-      @Since(value = FormatVersion.V0_7, droppable = true) Scope scope)
+      @Since(FormatVersion.V0_7) List<String> mirrors,
+      @Since(FormatVersion.V0_7) List<TakeOver> takeOvers,
+      @Since(FormatVersion.V0_7) long sharedThrough,
+      @Since(FormatVersion.V0_7) Scope scope)
       implements Reply {
     public Welcome(long identity, boolean trusted, List<String> gateways) {
       this(identity, trusted, gateways, List.of(), List.of(), 0, Scope.FULL);
@@ -227,8 +227,8 @@ public sealed interface Reply {
       List<Epoch> epochs,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged,
       @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors,
-      @Since(value = FormatVersion.V0_7, droppable = true) Scope scope)
+      @Since(FormatVersion.V0_7) List<String> mirrors,
+      @Since(FormatVersion.V0_7) Scope scope)
       implements Reply {
     /** Where the database may be served, now or after a take-over. */
     public List<String> bothSites() {
@@ -355,9 +355,7 @@ public sealed interface Reply {
 
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)
-  record Members(
-      List<String> gateways,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> mirrors)
+  record Members(List<String> gateways, @Since(FormatVersion.V0_7) List<String> mirrors)
       implements Reply {
     public Members(List<String> gateways) {
       this(gateways, List.of());
@@ -446,7 +444,7 @@ public sealed interface Reply {
   record RevokedNames(
       List<String> names,
       @Since(value = FormatVersion.V0_7, droppable = true) boolean isComplete,
-      @Since(value = FormatVersion.V0_7, droppable = true) long era)
+      @Since(FormatVersion.V0_7) long era)
       implements Reply {
     public RevokedNames(List<String> names) {
       this(names, false, 0);

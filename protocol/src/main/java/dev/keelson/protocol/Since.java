@@ -21,6 +21,9 @@ public @interface Since {
   /** The default of an {@code int} or {@code long} component. */
   long orElse() default 0;
 
-  /** Whether a component is only advice, so that any value of it may be left out silently. */
+  /**
+   * Whether a component is only advice, so that any value of it may be left out silently. It is not
+   * if a receiver that gets the default could do or show anything wrong.
+   */
   boolean droppable() default false;
 }

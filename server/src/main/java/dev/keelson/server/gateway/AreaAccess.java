@@ -2,12 +2,11 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Areas;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Rights;
+import dev.keelson.server.gateway.session.ClientReleases;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.LedgerView;
@@ -22,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * RestrictedLink} checks the answers.
  */
 final class AreaAccess {
-  private static final ReleaseNumber WITH_AREAS = ReleaseNumber.parse(FormatVersion.V0_7.release());
-
   private final LedgerView feed;
   private final Sessions sessions;
+  private final ClientReleases releases;
 
   /** What the sessions were last told of. */
   private Areas seen;
 
-  AreaAccess(LedgerView feed, Sessions sessions) {
+  AreaAccess(LedgerView feed, Sessions sessions, ClientReleases releases) {
+    this.releases = releases;
     this.feed = feed;
     this.sessions = sessions;
     this.seen = feed.ledger().areas();
@@ -39,19 +38,8 @@ final class AreaAccess {
   /** The denial of a request, or null. */
   Reply.@Nullable Refused check(Session session, Request request) {
     catchUp();
-    if (session.link.principal().isRestricted()) {
-      return knowsAreas(session)
-          ? new RequestRights(rightsOf(session)).check(request)
-          : new Reply.Refused(
-              Reply.Reason.DENIED, "A group needs a client of " + WITH_AREAS + " or later");
-    }
-    return !seen.isEmpty()
-            && request instanceof Request.Commit commit
-            && !knowsAreas(session)
-            && writesInArea(commit)
-        ? new Reply.Refused(
-            Reply.Reason.DENIED,
-            "This changes an area. That takes a client of " + WITH_AREAS + " or later")
+    return session.link.principal().isRestricted()
+        ? new RequestRights(rightsOf(session)).check(request)
         : null;
   }
 
@@ -84,7 +72,9 @@ final class AreaAccess {
       Rights old = earlier.computeIfAbsent(now.group(), group -> new Rights(group, before));
       if (!now.includes(old)) {
         sessions.close(session);
-      } else if (session.open && knowsAreas(session) && !now.areas().equals(old.areas())) {
+      } else if (session.open
+          && !releases.isOutdated(session)
+          && !now.areas().equals(old.areas())) {
         session.link.send(new Answer(0, null, Reply.Scope.of(now)));
       }
     }
@@ -92,15 +82,5 @@ final class AreaAccess {
 
   private Rights rightsOf(Session session) {
     return feed.ledger().rightsOf(session.link.principal().group());
-  }
-
-  /** An earlier client would put an area's new objects, such as those of its indexes, outside. */
-  private static boolean knowsAreas(Session session) {
-    return session.link.release().compareTo(WITH_AREAS) >= 0;
-  }
-
-  private boolean writesInArea(Request.Commit commit) {
-    Rights all = feed.ledger().rightsOf("");
-    return commit.writes().stream().anyMatch(write -> !all.areaOf(Ids.shard(write.id())).isEmpty());
   }
 }

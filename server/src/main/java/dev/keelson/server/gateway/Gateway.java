@@ -107,7 +107,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.sessions = new Sessions(context, feed, values);
     this.doubt = new RevocationDoubt(feed, context::now);
     this.revocations = new Revocations(feed, sessions, doubt);
-    this.areas = new AreaAccess(feed, sessions);
+    this.releases = new ClientReleases(feed, sessions);
+    this.areas = new AreaAccess(feed, sessions, releases);
     this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
@@ -130,7 +131,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.heartbeats = new Heartbeats(context, feed, forwarder);
     this.workstations = new Workstations(context, sessions);
     this.reservationWaits = new ReservationWaits(hot);
-    this.releases = new ClientReleases(feed, sessions);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, doubt, releases);
     this.siteFeeds = new SiteFeeds(context, feed, sessions, releases);
     this.earlyCalls = new EarlyCalls(feed, sessions, this::takeUp);
@@ -211,6 +211,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   @Override
   public void onDecision(Decision decision) {
     revocations.catchUp();
+    releases.catchUp();
     areas.catchUp();
     siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
@@ -226,6 +227,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       tick();
     }
     revocations.catchUp();
+    releases.catchUp();
     areas.catchUp();
     releases.endOutdatedSessions();
     siteFeeds.step();
@@ -369,6 +371,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     } else if (revocations.barsAsForeign(session, request)) {
       sessions.refuse(
           session, call, Reason.DENIED, session.name + " is a node of another database");
+      sessions.close(session);
+      return;
+    } else if (releases.isBehind(session)) {
       sessions.close(session);
       return;
     }

@@ -127,6 +127,9 @@ final class Openings implements LedgerView.Listener {
     if (revocations.shutsOut(session)) {
       revocations.turnAway(session, call);
       return;
+    } else if (releases.isBehind(session)) {
+      turnAway(session, call, Reason.UNAVAILABLE, "it greeted this client in an old protocol");
+      return;
     }
     Ledger ledger = feed.ledger();
     session.operator = request.operator() && session.link.principal().may(Role.ADMIN);

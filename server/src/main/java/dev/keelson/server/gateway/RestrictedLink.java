@@ -4,6 +4,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Areas.Right;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -202,6 +203,11 @@ final class RestrictedLink implements ClientLink {
   @Override
   public Principal principal() {
     return link.principal();
+  }
+
+  @Override
+  public boolean isBehind(FormatVersion cluster) {
+    return link.isBehind(cluster);
   }
 
   @Override

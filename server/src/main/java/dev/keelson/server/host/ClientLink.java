@@ -2,6 +2,7 @@ package dev.keelson.server.host;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.wire.Principal;
@@ -23,6 +24,11 @@ public interface ClientLink {
   /** The release of the client's library. */
   default ReleaseNumber release() {
     return ReleaseNumber.CURRENT;
+  }
+
+  /** Whether the connection is on an older protocol than its client and such a cluster share. */
+  default boolean isBehind(FormatVersion cluster) {
+    return false;
   }
 
   /** Where the connection comes from, for operators. */

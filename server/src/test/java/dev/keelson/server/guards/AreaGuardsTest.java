@@ -195,11 +195,11 @@ class AreaGuardsTest {
   }
 
   @Test
-  void clientThatKnowsNoAreasChangesNone() {
+  void clientThatKnowsNoAreasIsTurnedAway() {
     firm.release = ReleaseNumber.parse("0.6.0");
 
-    assertRefused(firm.ask(firm.transaction(blind(ship, "x"))), Reason.DENIED);
-    firm.commit(blind(outside, "x"));
+    assertRefused(firm.ask(firm.transaction(blind(ship, "x"))), Reason.OUTDATED);
+    assertRefused(firm.ask(firm.transaction(blind(outside, "x"))), Reason.OUTDATED);
   }
 
   /** Each of these must be denied for an object that the group may not read. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
@@ -44,6 +45,9 @@ final class Client implements ClientLink {
   boolean closed;
   boolean isOnNodesMachine = true;
   ReleaseNumber release = ReleaseNumber.CURRENT;
+
+  /** That of its connection. The client itself could speak the newest. */
+  FormatVersion agreed = FormatVersion.NEWEST;
 
   private final Cluster cluster;
   private final String name;
@@ -208,5 +212,10 @@ final class Client implements ClientLink {
   @Override
   public void close() {
     closed = true;
+  }
+
+  @Override
+  public boolean isBehind(FormatVersion cluster) {
+    return !agreed.includes(cluster);
   }
 }

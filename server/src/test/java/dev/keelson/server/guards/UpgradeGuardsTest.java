@@ -18,6 +18,7 @@ import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Running;
@@ -105,6 +106,57 @@ class UpgradeGuardsTest {
         .filteredOn(Reply.Sites.class::isInstance)
         .last()
         .isEqualTo(new Reply.Sites(List.of()));
+  }
+
+  @Test
+  void aConnectionOnAnOlderProtocolThanBothSidesSpeakIsNotServed() {
+    Client early = new Client(cluster, 2, "bob");
+    early.agreed = FormatVersion.V0_7;
+    var _ = early.send(Client.opening(0, 0, 0));
+    cluster.runUntil(() -> early.closed || !early.received.isEmpty());
+
+    assertThat(early.received).isEmpty();
+  }
+
+  @Test
+  void anOpeningThatWaitedWhileTheNodeLearnedItsVersionIsRefused() {
+    Client early = new Client(cluster, 2, "bob");
+    var fromLeader = cluster.hold(PeerMessage.class, 1, 2);
+    CompletableFuture<Reply> opening = early.send(Client.opening(0, 0, 0));
+    assertThat(opening).isNotDone();
+
+    early.agreed = FormatVersion.V0_6;
+    fromLeader.release();
+    assertRefused(early.await(opening), Reason.UNAVAILABLE);
+    assertThat(early.closed).isTrue();
+  }
+
+  @Test
+  void theFirstAreaEndsTheSessionsOfClientsThatCannotBeToldOfIt() {
+    Client old = new Client(cluster, 2, "bob");
+    old.release = EARLIER;
+    old.open();
+
+    assertThat(admin.ask(new Admin.CreateArea("ferry"))).isEqualTo(Reply.DONE);
+    cluster.run(600);
+    assertThat(old.closed).isTrue();
+    assertRefused(openAsEarlier(2), Reason.OUTDATED);
+  }
+
+  @Test
+  void aSiteNodeThatKnowsNoKeysIsTurnedAwayOnceOneIsRevoked() {
+    admin.ask(new Admin.AddSite(new SiteAddress("site-busan", "localhost:7500")));
+    Client site = new Client(cluster, 2, "site-busan");
+    site.release = ReleaseNumber.parse("0.6.0");
+    assertThat(site.open().ask(new Request.Follow())).isEqualTo(Reply.DONE);
+
+    assertThat(admin.ask(new Admin.Revoke("key:0123456789abcdef"))).isEqualTo(Reply.DONE);
+    cluster.run(600);
+    assertThat(site.closed).isTrue();
+
+    Client again = new Client(cluster, 2, "site-busan");
+    again.release = site.release;
+    assertRefused(again.ask(Client.opening(0, 0, 0)), Reason.OUTDATED);
   }
 
   @Test

@@ -161,6 +161,16 @@ class ClientConnectionsTest {
   }
 
   @Test
+  void aLinkIsBehindOnlyAClusterThatIsNewerThanItsGreeting() throws Exception {
+    try (Caller _ = Caller.client(node)) {
+      ClientLink link = node.connected.take();
+      assertThat(link.isBehind(clusterVersion)).isFalse();
+      assertThat(link.isBehind(FormatVersion.NEWEST))
+          .isEqualTo(clusterVersion != FormatVersion.NEWEST);
+    }
+  }
+
+  @Test
   void aCallerThatSaysNothingIsSentAway() throws IOException {
     try (Caller silent = new Caller(node)) {
       silent.expectEnd();

@@ -1,17 +1,29 @@
 package dev.keelson.server.gateway.session;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.Counter;
 import java.util.List;
 
-/** Turns away the clients that are older than the operator allows. */
+/**
+ * Keeps every session on a protocol that can tell all that it must know. It turns away the clients
+ * that are too old for that or for the operator, and has the others connect again if they can speak
+ * a newer one.
+ */
 public final class ClientReleases {
+  private static final ReleaseNumber WITH_AREAS = ReleaseNumber.parse(FormatVersion.V0_7.release());
+
   private final LedgerView feed;
   private final Sessions sessions;
+
+  /** No open session is behind this version. */
+  private FormatVersion followed = FormatVersion.OLDEST_WRITTEN;
 
   /** No open session is older than this. */
   private ReleaseNumber enforced = ReleaseNumber.NONE;
@@ -19,13 +31,62 @@ public final class ClientReleases {
   /** Every session older than this has been told that there are no site nodes. */
   private ReleaseNumber announced = ReleaseNumber.NONE;
 
+  /** How many names were revoked when the site nodes were last checked. */
+  private int revokedCount;
+
   public ClientReleases(LedgerView feed, Sessions sessions) {
     this.feed = feed;
     this.sessions = sessions;
   }
 
+  /** Whether it was greeted before this node knew the cluster version, or before that rose. */
+  public boolean isBehind(Session session) {
+    return session.link.isBehind(feed.ledger().version());
+  }
+
+  /** Acts on a new version or revocation. It must run before a later commit reaches any session. */
+  public void catchUp() {
+    if (followed != feed.ledger().version()) {
+      followed = feed.ledger().version();
+      sessions.closeAll(session -> session.open && isBehind(session), Counter.SESSIONS_DROPPED);
+    }
+    if (revokedCount != feed.ledger().revoked().size()) {
+      revokedCount = feed.ledger().revoked().size();
+      sessions.closeAll(session -> session.isSite && isOutdated(session), Counter.SESSIONS_DROPPED);
+    }
+  }
+
   public boolean isOutdated(Session session) {
-    return session.link.release().isBefore(feed.ledger().releases().oldestClient());
+    return session.link.release().isBefore(floorFor(session));
+  }
+
+  private ReleaseNumber floorFor(Session session) {
+    ReleaseNumber floor = floor();
+    return floor.isBefore(WITH_AREAS)
+            && session.link.release().isBefore(WITH_AREAS)
+            && (session.link.principal().isRestricted() || (isSite(session) && hasRevokedKey()))
+        ? WITH_AREAS
+        : floor;
+  }
+
+  /** The operator's, unless the database has something that such clients cannot be told of. */
+  private ReleaseNumber floor() {
+    Ledger ledger = feed.ledger();
+    ReleaseNumber chosen = ledger.releases().oldestClient();
+    boolean needsMore =
+        !ledger.areas().isEmpty()
+            || !ledger.takeOvers().isEmpty()
+            || !ledger.topology().mirrorNodes().isEmpty();
+    return needsMore && chosen.isBefore(WITH_AREAS) ? WITH_AREAS : chosen;
+  }
+
+  private boolean isSite(Session session) {
+    return feed.ledger().sites().stream().anyMatch(site -> site.name().equals(session.name));
+  }
+
+  private boolean hasRevokedKey() {
+    return feed.ledger().revoked().stream()
+        .anyMatch(name -> name.startsWith(Credentials.KEY_PREFIX));
   }
 
   /** An outdated client may still learn what became of its commits, and ask for the status. */
@@ -39,7 +100,7 @@ public final class ClientReleases {
     return new Reply.Refused(
         Reply.Reason.OUTDATED,
         "This program has Keelson %s, and the cluster takes only %s or later. Upgrade its Keelson library"
-            .formatted(session.link.release(), feed.ledger().releases().oldestClient()));
+            .formatted(session.link.release(), floorFor(session)));
   }
 
   /**
@@ -47,7 +108,7 @@ public final class ClientReleases {
    * since their outcomes could not be asked for later, but loses its site node at once.
    */
   public void endOutdatedSessions() {
-    ReleaseNumber floor = feed.ledger().releases().oldestClient();
+    ReleaseNumber floor = floor();
     if (!floor.equals(announced)) {
       announced = floor;
       for (Session session : List.copyOf(sessions.all())) {

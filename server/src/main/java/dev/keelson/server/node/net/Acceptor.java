@@ -400,6 +400,8 @@ final class Acceptor implements AutoCloseable {
               new ClientTerms(
                   principal,
                   client.release(),
+                  theirs.client(),
+                  version,
                   Wire.CALL.at(version),
                   Wire.ANSWER.at(version),
                   () -> !Offer.ofNodeAt(clusterVersion).equals(offer)));

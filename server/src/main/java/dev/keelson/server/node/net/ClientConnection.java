@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.NotInVersionException;
@@ -96,6 +97,11 @@ final class ClientConnection extends Connection implements ClientLink {
   @Override
   public String address() {
     return address;
+  }
+
+  @Override
+  public boolean isBehind(FormatVersion cluster) {
+    return terms.isBehind(cluster);
   }
 
   @Override
