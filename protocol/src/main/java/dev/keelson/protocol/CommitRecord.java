@@ -1,6 +1,7 @@
 package dev.keelson.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the history keeps of a commit, beside its number. It is stored, and sent as it is stored.
@@ -8,6 +9,7 @@ import java.util.List;
  * @param millis when it was made, since 1970, or {@link #UNDATED}
  * @param message empty if it had none
  * @param edits the names of the edits that it saved
+ * @param undoes null if it has no message, or if its client or the cluster was older than 0.8.0
  */
 @OpenEnded
 public record CommitRecord(
@@ -16,7 +18,8 @@ public record CommitRecord(
     String message,
     long[] written,
     long[] deleted,
-    @Since(FormatVersion.V0_7) List<String> edits) {
+    @Since(FormatVersion.V0_7) List<String> edits,
+    @Since(FormatVersion.V0_8) @Nullable Undoes undoes) {
   /** In place of a time, when too few of the nodes' clocks agreed on one. */
   public static final long UNDATED = 0;
 

@@ -231,6 +231,9 @@ public sealed interface Request {
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
    * @param wholes unwritten objects of which a written one is a hidden part, such as a sum or an
    *     index. Another's lock or claim on one refuses the commit.
+   * @param undoes goes with every message. An older cluster keeps only the message, which then says
+   *     the same
+   * @param needsUndoes whether it does not, so that an older cluster must refuse the commit
    */
   @Tag(8)
   record Commit(
@@ -246,7 +249,9 @@ public sealed interface Request {
       boolean defers,
       List<DeferredRead> deferredReads,
       @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<String> edits)
+      @Since(value = FormatVersion.V0_7, droppable = true) List<String> edits,
+      @Since(value = FormatVersion.V0_8, droppable = true) @Nullable Undoes undoes,
+      @Since(FormatVersion.V0_8) boolean needsUndoes)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -272,7 +277,9 @@ public sealed interface Request {
           false,
           List.of(),
           new long[0],
-          List.of());
+          List.of(),
+          null,
+          false);
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -289,7 +296,9 @@ public sealed interface Request {
           defers,
           deferredReads,
           wholes,
-          edits);
+          edits,
+          undoes,
+          needsUndoes);
     }
   }
 

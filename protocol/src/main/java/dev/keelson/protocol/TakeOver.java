@@ -54,6 +54,6 @@ public record TakeOver(long era, long lastKept, long resumedAt, long millis) {
   public CommitRecord record() {
     String message =
         "The second site took over. Any commits after %d were lost".formatted(lastKept);
-    return new CommitRecord(millis, "", message, new long[0], new long[0], List.of());
+    return new CommitRecord(millis, "", message, new long[0], new long[0], List.of(), null);
   }
 }

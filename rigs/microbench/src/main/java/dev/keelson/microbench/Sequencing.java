@@ -161,6 +161,7 @@ public class Sequencing {
         "",
         List.of(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

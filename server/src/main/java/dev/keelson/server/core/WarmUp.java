@@ -146,7 +146,8 @@ public final class WarmUp {
               "",
               List.of(),
               null,
-              List.of());
+              List.of(),
+              null);
       context.send(raft.leader(), new PeerMessage.DecideRound(call, List.of(request), 1));
       members.forEach(
           replica -> replica.context.send(raft.leader(), new PeerMessage.RoundDurable(call, 1)));

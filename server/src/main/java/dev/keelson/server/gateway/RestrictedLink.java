@@ -162,7 +162,8 @@ final class RestrictedLink implements ClientLink {
             isInAreas && isWhole ? whole.message() : CommitRecord.PARTLY_HIDDEN,
             written,
             deleted,
-            isInAreas && isWhole ? whole.edits() : List.of());
+            isInAreas && isWhole ? whole.edits() : List.of(),
+            isInAreas ? whole.undoes() : null);
     Codec<CommitRecord> codec = CommitRecord.CODEC.at(feed.ledger().version());
     return Version.value(version.id(), version.number(), codec.encode(shown));
   }

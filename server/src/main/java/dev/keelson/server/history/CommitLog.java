@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * year.
  */
 public final class CommitLog {
-  private static final Command.Message NO_MESSAGE = new Command.Message(0, "", List.of());
+  private static final Command.Message NO_MESSAGE = new Command.Message(0, "", List.of(), null);
 
   public static final int SHARD = Ids.MAX_SHARDS;
 
@@ -167,7 +167,8 @@ public final class CommitLog {
                     message.text(),
                     commit.written(),
                     commit.deleted(),
-                    message.edits())));
+                    message.edits(),
+                    message.undoes())));
       }
     }
   }

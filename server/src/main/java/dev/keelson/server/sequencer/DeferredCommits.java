@@ -123,7 +123,7 @@ final class DeferredCommits {
     this.loggedWrites = loggedWrites;
     this.onNumbered = onNumbered;
     for (Command.Defer left : speculative.ledger().deferred()) {
-      loggedWrites.log(left.commit(), left.writes(), left.message(), left.edits());
+      loggedWrites.log(left.commit(), left.writes(), left.message(), left.edits(), left.undoes());
     }
   }
 
@@ -156,7 +156,11 @@ final class DeferredCommits {
     }
     speculative.log(
         new Command.Defer(
-            request.commit(), request.unstaged(), request.message(), request.edits()));
+            request.commit(),
+            request.unstaged(),
+            request.message(),
+            request.edits(),
+            request.undoes()));
     ObjectSet writes = writesOf(request.commit());
     long[] predecessors =
         deferred.values().stream()

@@ -2,6 +2,7 @@ package dev.keelson.server.sequencer;
 
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.limits.SequencerLimits;
@@ -13,6 +14,7 @@ import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a small commit's writes ride in the log, which saves the durable round of staging them.
@@ -84,7 +86,13 @@ final class LoggedWrites {
 
   /** Logs a commit, with its writes unless they are staged, and acknowledges it when it may be. */
   void commit(int from, Decide request) {
-    boolean kept = log(request.commit(), request.unstaged(), request.message(), request.edits());
+    boolean kept =
+        log(
+            request.commit(),
+            request.unstaged(),
+            request.message(),
+            request.edits(),
+            request.undoes());
     Reply.Committed committed = new Reply.Committed(speculative.ledger().commitNumber());
     if (kept) {
       long bytesPerSecond = context.tuning().retainedLogBytes() / SECONDS_OF_KEPT_WRITES + 1;
@@ -105,7 +113,12 @@ final class LoggedWrites {
   }
 
   /** Gives a commit its number, and tells whether the log keeps its writes. */
-  boolean log(Command.Commit commit, List<Write> unstaged, String message, List<String> edits) {
+  boolean log(
+      Command.Commit commit,
+      List<Write> unstaged,
+      String message,
+      List<String> edits,
+      @Nullable Undoes undoes) {
     boolean kept = false;
     if (!unstaged.isEmpty()) {
       kept = !areOnVoters(Decision.shardsOf(commit));
@@ -113,7 +126,7 @@ final class LoggedWrites {
     }
     speculative.log(commit);
     if (!message.isEmpty() || !edits.isEmpty()) {
-      speculative.log(new Command.Message(commit.stageKey(), message, edits));
+      speculative.log(new Command.Message(commit.stageKey(), message, edits, undoes));
     }
     return kept;
   }

@@ -8,6 +8,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
@@ -244,6 +245,7 @@ final class SpeculativeState {
     } else if (command instanceof Command.Message message) {
       batchBytes +=
           message.text().length() + message.edits().stream().mapToInt(String::length).sum();
+      batchIds += message.undoes() instanceof Undoes undoes ? undoes.commits().length : 0;
     } else if (command instanceof Command.Lock lock) {
       batchIds += lock.objects().pageCount();
     } else if (command instanceof Command.TakeClaim take) {

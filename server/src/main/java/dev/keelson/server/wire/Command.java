@@ -3,6 +3,7 @@ package dev.keelson.server.wire;
 import static dev.keelson.protocol.FormatVersion.V0_5;
 import static dev.keelson.protocol.FormatVersion.V0_6;
 import static dev.keelson.protocol.FormatVersion.V0_7;
+import static dev.keelson.protocol.FormatVersion.V0_8;
 
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.ObjectSet;
@@ -12,8 +13,10 @@ import dev.keelson.protocol.Since;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A decision of the sequencer. Every node applies the same ones in the same order. */
 public sealed interface Command {
@@ -60,7 +63,12 @@ public sealed interface Command {
    * @param writes empty if they are staged
    */
   @Tag(21)
-  record Defer(Commit commit, List<Write> writes, String message, @Since(V0_7) List<String> edits)
+  record Defer(
+      Commit commit,
+      List<Write> writes,
+      String message,
+      @Since(V0_7) List<String> edits,
+      @Since(V0_8) @Nullable Undoes undoes)
       implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
@@ -223,7 +231,12 @@ public sealed interface Command {
 
   /** What its author said of the commit in this batch that has this stage key. */
   @Tag(41)
-  record Message(long stageKey, String text, @Since(V0_7) List<String> edits) implements Command {}
+  record Message(
+      long stageKey,
+      String text,
+      @Since(V0_7) List<String> edits,
+      @Since(V0_8) @Nullable Undoes undoes)
+      implements Command {}
 
   /** A change to what is kept of the past. */
   sealed interface OfHistory extends Command {}

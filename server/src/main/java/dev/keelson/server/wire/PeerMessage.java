@@ -12,6 +12,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.util.List;
@@ -261,7 +262,8 @@ public sealed interface PeerMessage {
       String message,
       List<Write> unstaged,
       @Nullable Deferral deferral,
-      @Since(FormatVersion.V0_7) List<String> edits)
+      @Since(FormatVersion.V0_7) List<String> edits,
+      @Since(FormatVersion.V0_8) @Nullable Undoes undoes)
       implements ToSequencer {
     @Override
     public boolean bulk() {

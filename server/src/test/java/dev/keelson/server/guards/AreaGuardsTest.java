@@ -318,7 +318,9 @@ class AreaGuardsTest {
             false,
             List.of(),
             new long[0],
-            List.of(SECRET));
+            List.of(SECRET),
+            null,
+            false);
     return ((Reply.Committed) admin.ask(described)).number();
   }
 

@@ -41,7 +41,7 @@ class LapsedLocksTest {
   @Test
   void aDeferredCommitEndsItBeforeItIsNumbered() {
     var commit = new Command.Commit(new TxId(BOB, 0, 1), 9, 1, new long[] {PART}, new long[0]);
-    ledger.apply(new Command.Defer(commit, List.of(), "", List.of()));
+    ledger.apply(new Command.Defer(commit, List.of(), "", List.of(), null));
     assertThat(ledger.locks().stands(ANN, 1)).isFalse();
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import java.util.List;
 
@@ -16,6 +17,8 @@ record BodyEffects(
     List<Write> writes,
     ObjectSet created,
     String message,
+    Undoes undoes,
+    boolean needsUndoes,
     CommitHook.LateWrites additions) {
 
   static BodyEffects of(Tx tx, CommitHook.LateWrites additions) {
@@ -25,6 +28,8 @@ record BodyEffects(
         tx.writes.inOrder(),
         tx.writes.created().toSet(),
         tx.message,
+        tx.undoes,
+        tx.needsUndoes,
         additions);
   }
 
@@ -49,6 +54,8 @@ record BodyEffects(
         tx.system().repeat(write, created.contains(write.id()));
       }
       tx.message = message;
+      tx.undoes = undoes;
+      tx.needsUndoes = needsUndoes;
       tx.finish(additions);
       return true;
     } finally {

@@ -132,7 +132,9 @@ public final class Committer {
               tx.defers(),
               tx.deferred.toRequest(),
               tx.writes.wholes(tx.cache.format),
-              tx.editNames);
+              tx.editNames,
+              tx.message.isEmpty() ? null : tx.undoes,
+              tx.needsUndoes);
       announce(tx, incarnation, id);
       Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {

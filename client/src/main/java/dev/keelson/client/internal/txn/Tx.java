@@ -21,6 +21,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -48,6 +49,8 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   private NodeStatus.@Nullable Releases releases;
   String message = "";
   List<String> editNames = List.of();
+  Undoes undoes = Undoes.NOTHING;
+  boolean needsUndoes;
   private boolean over;
 
   /**
@@ -308,6 +311,17 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   public void describeSave(String text, List<String> edits) {
     message = text;
     editNames = edits;
+  }
+
+  /**
+   * Records what it takes back.
+   *
+   * @param textSuffices whether the message says the same, for a cluster that keeps only that
+   */
+  public void describeUndo(Undoes what, String text, boolean textSuffices) {
+    setMessage(text);
+    undoes = what;
+    needsUndoes = !textSuffices;
   }
 
   @Override

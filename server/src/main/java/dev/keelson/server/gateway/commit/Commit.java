@@ -523,7 +523,8 @@ final class Commit {
         request.message(),
         parts.isEmpty() ? request.writes() : List.of(),
         deferral(),
-        feed.ledger().version().includes(FormatVersion.V0_7) ? request.edits() : List.of());
+        feed.ledger().version().includes(FormatVersion.V0_7) ? request.edits() : List.of(),
+        feed.ledger().version().includes(FormatVersion.V0_8) ? request.undoes() : null);
   }
 
   private Command.Commit command() {

@@ -1,10 +1,12 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Ledger;
@@ -44,6 +46,13 @@ final class CommitChecks {
     } else if (commit.edits().size() > Limits.EDIT_NAMES
         || commit.edits().stream().anyMatch(name -> name.length() > Limits.EDIT_NAME_CHARS)) {
       return new Refused(Reason.LIMIT, "A commit names too many edits, or too long a one");
+    } else if (commit.undoes() instanceof Undoes undoes
+        && undoes.commits().length > Limits.TRANSACTION_WRITES) {
+      return new Refused(
+          Reason.LIMIT, "A commit takes back " + Limits.TRANSACTION_WRITES + " commits at most");
+    } else if (commit.needsUndoes() && !ledger.version().includes(FormatVersion.V0_8)) {
+      return new Refused(
+          Reason.UNAVAILABLE, "This node has yet to learn that the upgrade is finished");
     } else if (commit.writes().isEmpty()
         || !ClientOutcomes.isWellFormed(commit.id())
         || commit.snapshot() < 0
