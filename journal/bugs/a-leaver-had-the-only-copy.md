@@ -37,5 +37,5 @@ Two smaller changes were needed. A replica that must copy now applies the replay
 
 ## What is left
 
-- A peer that has just said that it lacks the stretch, and then takes over a second to answer, is taken to lack the version. History goes only if that happens to most replicas.
+- A peer that had just said that it lacks the stretch, and then took over a second to answer, was taken to lack the version. One such holder was enough. That is [fixed](a-slow-holder-lost-the-history.md).
 - It was run in the simulation only.

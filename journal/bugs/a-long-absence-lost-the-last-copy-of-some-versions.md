@@ -16,6 +16,6 @@ A replica that returns within the window applies it, and only then jumps to the 
 | B reads the commit log | Its records lack the key of the staged writes |
 
 **Cost.** The ledger may keep twice as many decisions while such a node is away. A new log command and new fields, so it holds only after `upgrade finish`.
-A shard has one window at a time. A replica gives up the rest of it if it lacks one of its writes and has no room for it, or no peer answers for it, since its peers may be waiting for its later writes.
+A shard has one window at a time. A replica gave up the rest of it if it lacked one of its writes and had no room for it, or no peer answered for it. [That lost history too](a-slow-holder-lost-the-history.md).
 
 **Test.** `HistoryUnderThreeFaultsTest`. Three of its cases failed before. It was not run on real nodes.

@@ -10,4 +10,4 @@ A peer that has only a later version says so, and the asker then leaves a gap in
 
 With both, that seed runs alike until the first such answer, and passes. `ReplicaGuardsTest` has each. The first guess was that fetching the history had passed over a peer that had it. That peer had the gap too.
 
-History can still be lost if a version's only holders are away for that second, and return with overlapping gaps of their own.
+History could still be lost if a version's only holders were away for that second, and returned with overlapping gaps of their own. That is [fixed](a-slow-holder-lost-the-history.md).

@@ -549,6 +549,8 @@ final class Backfill {
           case FAILED -> State.NEEDED;
           case UNANSWERED -> before == State.NEEDED ? State.UNCONFIRMED : before;
         };
+    // Silence adds nothing to what peers have said.
+    boolean stands = end == Fetch.End.UNANSWERED && state == State.GONE;
     attempts.put(
         want,
         new Attempt(
@@ -556,7 +558,7 @@ final class Backfill {
             state == last.state ? last.sinceMicros : context.now(),
             context.now() + (state.isOpen() ? Fetch.RETRY_MICROS : RECHECK_MICROS),
             state == State.NO_ROOM ? Math.max(last.bytes, fetch.bytes()) : 0,
-            end == Fetch.End.WITHDRAWN,
-            fetch.unasked()));
+            stands ? last.withdrawn : end == Fetch.End.WITHDRAWN,
+            stands ? last.unasked : fetch.unasked()));
   }
 }

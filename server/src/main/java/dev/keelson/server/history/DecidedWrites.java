@@ -1,11 +1,9 @@
 package dev.keelson.server.history;
 
-import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 
 /**
  * The versions that a shard got up to some commit, as far back as the ledger has their decisions.
@@ -52,10 +50,7 @@ final class DecidedWrites {
         ids.subList(received, end).toLongArray(), numbers.subList(received, end).toLongArray());
   }
 
-  /** Notes an answer. Returns false if it lacks a version, which then no node has. */
-  boolean receive(List<Version> versions) {
-    received += versions.size();
-    return !versions.isEmpty()
-        && versions.stream().noneMatch(version -> version.kind() == Version.Kind.WITHHELD);
+  void onReceived(int versions) {
+    received += versions;
   }
 }

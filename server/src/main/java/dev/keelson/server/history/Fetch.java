@@ -155,7 +155,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   }
 
   /**
-   * @param onTooOld what to do if every replica lacks it
+   * @param onTooOld what to do if every replica has said that it lacks it
    */
   final void ask(PeerMessage.Query query, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
     retry = () -> ask(query, onAnswer, onTooOld);
@@ -168,7 +168,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
         left.add(context.node());
       }
       setting.peers.readWithout(
-          left, shard.shard, query, result -> onResult(query, result, onAnswer, onTooOld));
+          left, shard.shard, query, result -> onResult(result, onAnswer, onTooOld));
     } else if ((want instanceof Want.Hole
             ? want.displacesOlder()
             : setting.retention.unpinnedBytes() > 0)
@@ -197,14 +197,11 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
     ask(
         writes.nextQuery(),
         result -> {
-          if (writes.receive(result.versions())) {
-            take(
-                result.versions(),
-                writes.areAllReceived(),
-                () -> collect(writes, onCollected, onTooOld));
-          } else {
-            onTooOld.run();
-          }
+          writes.onReceived(result.versions().size());
+          take(
+              result.versions(),
+              writes.areAllReceived(),
+              () -> collect(writes, onCollected, onTooOld));
         },
         onTooOld);
   }
@@ -240,17 +237,13 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
             : setting.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
   }
 
-  private void onResult(
-      PeerMessage.Query query,
-      ReadResult result,
-      Consumer<ReadResult> onAnswer,
-      Runnable onTooOld) {
+  private void onResult(ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
     if (result.status() == Status.OK) {
       wasOffered = true;
       progressMicros = context.now();
       onAnswer.accept(result);
-    } else if (result.status() == Status.TOO_OLD || query instanceof PeerMessage.Exactly) {
-      onTooOld.run(); // A replica that lacks an exact version only says that it is not ready.
+    } else if (result.status() == Status.TOO_OLD) {
+      onTooOld.run();
     } else if (!wasOffered) {
       abandon(End.UNANSWERED);
     } else if (context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {

@@ -470,11 +470,8 @@ public final class History {
   /** The same for the commits from one number through another, by way of {@link ExactVersions}. */
   public ReadView writesBetween(int shard, long first, long last) {
     List<HistoryFile> files =
-        spans.reversed().stream()
-            .flatMap(span -> span.files.files().stream())
+        files(shard, Ids.firstOf(shard), Ids.firstOf(shard + 1), first - 1, last).stream()
             .filter(file -> !file.isDamaged())
-            .filter(
-                file -> file.mayHold(Ids.firstOf(shard), Ids.firstOf(shard + 1), first - 1, last))
             .toList();
     StoredObjects stored = newestStored().storeSnapshot();
     return new ReadView(

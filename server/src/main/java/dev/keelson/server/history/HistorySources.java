@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 
 /** The nodes from which a shard's history can be fetched. */
 public interface HistorySources {
-  /** Asks the shard's replicas, except those on these nodes. The result always comes. */
+  /**
+   * Asks the shard's replicas, except those on these nodes. The result always comes. It is {@code
+   * TOO_OLD} only if each of them has said so, and it withholds no exact version.
+   */
   void readWithout(
       List<Integer> unasked,
       int shard,

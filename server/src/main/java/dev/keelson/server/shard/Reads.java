@@ -298,7 +298,7 @@ final class Reads {
       bytes += version.bytes().length;
     }
     return new ReadResult(
-        read.call(), versions.isEmpty() ? Status.NOT_READY : Status.OK, versions, 0);
+        read.call(), versions.isEmpty() ? Status.TOO_OLD : Status.OK, versions, 0);
   }
 
   private static Version shortened(Version version, @Nullable Version base) {

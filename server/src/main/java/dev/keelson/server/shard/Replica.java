@@ -348,10 +348,14 @@ final class Replica {
   void boundBacklog(long nodeIds) {
     long remembered = context.tuning().rememberedChanges();
     boolean isTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
-    if (((isTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
-        && applied() < feed.ledger().shard(shard).floor()) {
+    boolean lacksRoom = state != State.COPYING && hasFailed();
+    if (applied() >= feed.ledger().shard(shard).floor()) {
+      return;
+    } else if (replayThrough == NONE && (isTooLong || lacksRoom)) {
       finishDecision();
-      followFeedAfter(applied());
+      resumeAfter(applied());
+    } else if (lacksRoom) {
+      copyWhatIsMissed();
     }
   }
 
@@ -366,10 +370,15 @@ final class Replica {
         && !notes.hasReplayWindow()
         && applied() < notes.floor()
         && !mayBeTheOnlyCopy()) {
-      finishDecision();
-      copySince = applied();
-      beginCopy(applied());
+      copyWhatIsMissed();
     }
+  }
+
+  /** It goes on with the decisions in its queue, and applies the writes that it holds. */
+  private void copyWhatIsMissed() {
+    finishDecision();
+    copySince = copySince == WHOLE ? applied() : copySince;
+    beginCopy(applied());
   }
 
   /** The floor says nothing of a second site, whose nodes must keep the writes that they hold. */
@@ -715,8 +724,7 @@ final class Replica {
           if (result.status() != Status.OK) {
             releaseRoom(); // A shard that is dead must not hold up the others.
             if (replayThrough != NONE) {
-              finishDecision();
-              followFeedAfter(applied()); // Peers may be waiting for its later writes.
+              copyWhatIsMissed(); // Peers may be waiting for its later writes.
             }
           }
           for (int i = 0; i < result.versions().size(); i++) {

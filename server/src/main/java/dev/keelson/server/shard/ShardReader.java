@@ -94,7 +94,7 @@ public final class ShardReader implements HistorySources {
    * @param creditBytes the most that it may hold in values
    */
   public void read(int shard, Query query, long creditBytes, Consumer<ReadResult> then) {
-    start(shard, query, creditBytes, likelyBytes(query, creditBytes), List.of(), then);
+    start(shard, query, creditBytes, likelyBytes(query, creditBytes), List.of(), null, then);
   }
 
   /** Reads exact versions, up to the first that is too large to come without credit. */
@@ -114,7 +114,8 @@ public final class ShardReader implements HistorySources {
   @Override
   public void readWithout(
       List<Integer> unasked, int shard, Query query, Consumer<ReadResult> then) {
-    start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
+    PiecedAnswer pieced = query instanceof PeerMessage.Exactly ? new PiecedAnswer() : null;
+    start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, pieced, then);
   }
 
   /**
@@ -155,7 +156,7 @@ public final class ShardReader implements HistorySources {
   /** The same for an answer that is known to have about so many bytes at least. */
   void readFromOthers(int shard, Query query, long bytes, Consumer<ReadResult> then) {
     long likely = Math.max(likelyBytes(query, 0), Math.min(bytes, UNCREDITED_VALUE_BYTES));
-    start(shard, query, PeerMessage.Read.ANY_SIZE, likely, List.of(context.node()), then);
+    start(shard, query, PeerMessage.Read.ANY_SIZE, likely, List.of(context.node()), null, then);
   }
 
   public void setMirrorSources(@Nullable MirrorSources sources) {
@@ -192,6 +193,7 @@ public final class ShardReader implements HistorySources {
       long creditBytes,
       long likelyBytes,
       List<Integer> unasked,
+      @Nullable PiecedAnswer pieced,
       Consumer<ReadResult> then) {
     Topology topology = feed.ledger().topology();
     List<Integer> nodes = holders(topology, shard);
@@ -211,7 +213,8 @@ public final class ShardReader implements HistorySources {
       nodes.addAll(holders(topology.mirrors(), shard));
     }
     nodes.removeAll(unasked);
-    Operation operation = new Operation(shard, query, creditBytes, likelyBytes, nodes, then);
+    Operation operation =
+        new Operation(shard, query, creditBytes, likelyBytes, nodes, pieced, then);
     operations.add(operation);
     operation.askNext();
   }
@@ -303,6 +306,7 @@ public final class ShardReader implements HistorySources {
         long creditBytes,
         long likelyBytes,
         List<Integer> nodes,
+        @Nullable PiecedAnswer pieced,
         Consumer<ReadResult> then) {
       this.nodes = nodes;
       this.then = then;
@@ -313,7 +317,11 @@ public final class ShardReader implements HistorySources {
       this.read =
           new PeerMessage.Read(
               feed.identity(),
-              context.openCall((from, result) -> onResult(from, (ReadResult) result)),
+              context.openCall(
+                  (from, result) ->
+                      onResult(
+                          from,
+                          pieced == null ? (ReadResult) result : pieced.with((ReadResult) result))),
               shard,
               query,
               creditBytes);
@@ -352,6 +360,7 @@ public final class ShardReader implements HistorySources {
       } else if (incomplete != null) {
         finishIfAllAreHeard(incomplete);
       } else if (tooOld() > nodes.size() / 2
+          && !(read.query() instanceof PeerMessage.Exactly)
           && slowestClock() > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
       } else if (slowestClock()
@@ -445,7 +454,10 @@ public final class ShardReader implements HistorySources {
       finishIfAllAreHeard(incomplete);
     }
 
-    /** One that is absent keeps what it has, and gives it as history when it is back. */
+    /**
+     * A replica must not wait for one that is absent or slow, so it goes on with a gap. That gives
+     * nothing up: the other keeps what it has, for a {@link PiecedAnswer}.
+     */
     private void finishIfAllAreHeard(ReadResult best) {
       boolean isAnyAwaited = false;
       for (int place = 0; place < nodes.size(); place++) {

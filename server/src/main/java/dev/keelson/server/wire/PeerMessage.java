@@ -646,7 +646,8 @@ public sealed interface PeerMessage {
 
   /**
    * Exact versions, in order and as many as fit or are known. One that has been replaced and
-   * collected is answered with the number of a later one, withheld.
+   * collected is answered with the number of a later one, withheld. If the replica has applied the
+   * first one's commit and has neither, that is {@link Status#TOO_OLD}.
    *
    * @param bases for each, 0 or an earlier number. The answer may then be a difference from the
    *     version that was current at that number.

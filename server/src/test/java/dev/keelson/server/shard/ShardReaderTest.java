@@ -2,16 +2,21 @@ package dev.keelson.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Version;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whom node 4 asks for a shard on nodes 1 to 3, and how soon it asks another. */
 class ShardReaderTest {
@@ -19,6 +24,7 @@ class ShardReaderTest {
       new PeerMessage.Exactly(new long[] {1}, new long[] {1});
 
   private final List<Integer> asked = new ArrayList<>();
+  private final List<ReadResult> results = new ArrayList<>();
   private final AgentContext context =
       new AgentContext(4, 1, Tuning.forHeap(1 << 28), 1) {
         @Override
@@ -73,6 +79,49 @@ class ShardReaderTest {
       read(90_000);
       assertThat(asked.subList(0, 2)).containsExactlyInAnyOrder(1, 3);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Status.class,
+      names = {"NOT_READY", "BUSY", "WORKING"})
+  void aVersionOfTheHistoryIsNotGoneWhileItsHolderGivesNoAnswer(Status excuse) {
+    context.avoid(Set.of(3));
+    reader.readWithout(List.of(), 0, QUERY, results::add);
+    answer(1, Status.OK, Version.withheld(1, 2));
+    answer(2, Status.TOO_OLD);
+    while (results.isEmpty()) {
+      answer(3, excuse);
+      now += 100_000;
+      reader.tick();
+    }
+    assertThat(results).extracting(ReadResult::status).containsExactly(Status.OUT_OF_REACH);
+  }
+
+  @Test
+  void aSlowHolderOfAVersionOfTheHistoryIsWaitedFor() {
+    context.avoid(Set.of(3));
+    reader.readWithout(List.of(), 0, QUERY, results::add);
+    answer(1, Status.OK, Version.withheld(1, 2));
+    answer(2, Status.OK, Version.withheld(1, 2));
+    now += 2_000_000;
+    reader.tick();
+    Version wanted = Version.deleted(1, 1);
+    answer(3, Status.OK, wanted);
+    assertThat(results).singleElement().extracting(ReadResult::versions).isEqualTo(List.of(wanted));
+  }
+
+  @Test
+  void aVersionOfTheHistoryIsGoneOnceEveryReplicaHasSaidSo() {
+    reader.readWithout(List.of(), 0, QUERY, results::add);
+    answer(1, Status.OK, Version.withheld(1, 2));
+    answer(2, Status.TOO_OLD);
+    answer(3, Status.OK, Version.withheld(1, 3));
+    assertThat(results).extracting(ReadResult::status).containsExactly(Status.TOO_OLD);
+  }
+
+  private void answer(int node, Status status, Version... versions) {
+    context.onResult(node, new ReadResult(call, status, List.of(versions), 0));
   }
 
   /** Returns how many messages that took. */
