@@ -80,7 +80,14 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"FIFTH, ann, -20", "FIFTH, trial, -10", "SIXTH, ann, -20", "SIXTH, trial, -10"})
+  @CsvSource({
+    "FIFTH, ann, -20",
+    "FIFTH, trial, -10",
+    "SIXTH, ann, -20",
+    "SIXTH, trial, -10",
+    "SEVENTH, ann, -20",
+    "SEVENTH, trial, -10"
+  })
   void unsavedEditsAreShownAndSaved(Release release, String name, int frame) throws IOException {
     unpackCluster(release);
     Path file = copyOf(release, "ann.work");
@@ -94,7 +101,14 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"FIFTH, ann", "FIFTH, trial", "SIXTH, ann", "SIXTH, trial"})
+  @CsvSource({
+    "FIFTH, ann",
+    "FIFTH, trial",
+    "SIXTH, ann",
+    "SIXTH, trial",
+    "SEVENTH, ann",
+    "SEVENTH, trial"
+  })
   void unsavedEditsClashWithNewcomersAndKeepTheColleaguesRoots(Release release, String name)
       throws IOException {
     unpackCluster(release);
@@ -121,11 +135,12 @@ class OutfitSamplesTest extends SamplesFixture {
         });
   }
 
-  @Test
-  void offlineEditsAreShownOfflineAndSavedOnline() throws IOException {
-    unpackCluster(Release.SIXTH);
-    Path file = copyOf(Release.SIXTH, "offline.work");
-    Path cache = copyOf(Release.SIXTH, "laptop.cache");
+  @ParameterizedTest
+  @EnumSource(from = "SIXTH")
+  void offlineEditsAreShownOfflineAndSavedOnline(Release release) throws IOException {
+    unpackCluster(release);
+    Path file = copyOf(release, "offline.work");
+    Path cache = copyOf(release, "laptop.cache");
     try (FileChannel _ = awaitTurn();
         Keelson db = Keelson.connect(ClientOptions.of("127.0.0.1:6890").withCacheFile(cache));
         var session = db.edit(file)) {
@@ -155,10 +170,11 @@ class OutfitSamplesTest extends SamplesFixture {
     assertThat(view.get(view.root(SampleEdits.BRANCH))).isEqualTo(SampleEdits.branch(20, pipes));
   }
 
-  @Test
-  void aMergeIsKeptAndClashesStayUntilTheyAreSettled() throws IOException {
-    unpackCluster(Release.SIXTH);
-    Path file = copyOf(Release.SIXTH, "clashing.work");
+  @ParameterizedTest
+  @EnumSource(from = "SIXTH")
+  void aMergeIsKeptAndClashesStayUntilTheyAreSettled(Release release) throws IOException {
+    unpackCluster(release);
+    Path file = copyOf(release, "clashing.work");
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options);
@@ -182,10 +198,11 @@ class OutfitSamplesTest extends SamplesFixture {
         });
   }
 
-  @Test
-  void clashesInAnOldFileAreMergedByFieldWithoutAQuestion() throws IOException {
-    unpackCluster(Release.SIXTH);
-    Path file = copyOf(Release.SIXTH, "clashing.work");
+  @ParameterizedTest
+  @EnumSource(from = "SIXTH")
+  void clashesInAnOldFileAreMergedByFieldWithoutAQuestion(Release release) throws IOException {
+    unpackCluster(release);
+    Path file = copyOf(release, "clashing.work");
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options);
@@ -214,11 +231,12 @@ class OutfitSamplesTest extends SamplesFixture {
         });
   }
 
-  @Test
-  void theExportHasTheAlternative() throws IOException {
+  @ParameterizedTest
+  @EnumSource(from = "SIXTH")
+  void theExportHasTheAlternative(Release release) throws IOException {
     try (TestDatabase target = TestDatabase.start()) {
       String at = "--cluster=" + target.addresses().getFirst();
-      keelson("import", at, copyOf(Release.SIXTH, "ship.jsonl")).succeeds();
+      keelson("import", at, copyOf(release, "ship.jsonl")).succeeds();
       Keelson db = Keelson.of(target.connect());
       try (var trial = db.alternative(SampleOutfit.ALTERNATIVE)) {
         assertShownAndSaved(db, trial, SampleOutfit.ALTERNATIVE, -10);

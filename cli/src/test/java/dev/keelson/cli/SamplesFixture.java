@@ -46,7 +46,8 @@ abstract class SamplesFixture {
     THIRD("0.3.0", "ship.backup", "later.backup"),
     FOURTH("0.4.0", "ship.backup", "later.backup"),
     FIFTH("0.5.0", "fri.1", "fri.2", "sat.1", "sat.2", "sun.1", "sun.2", "mon.backup"),
-    SIXTH("0.6.0", "fri.1", "fri.2", "mon.backup");
+    SIXTH("0.6.0", "fri.1", "fri.2", "mon.backup"),
+    SEVENTH("0.7.0", "fri.1", "fri.2", "mon.backup");
 
     private final String version;
     final List<String> backups;

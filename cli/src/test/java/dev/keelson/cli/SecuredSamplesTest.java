@@ -19,15 +19,23 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The authority, the credentials, the revocations and the rehearsal of 0.6.0 keep working. */
+/**
+ * The authority, the credentials, the revocations and the rehearsal of each release keep working.
+ */
+@ParameterizedClass
+@EnumSource(from = "SIXTH")
 class SecuredSamplesTest extends SamplesFixture {
+  @Parameter Release release;
   private ClusterFolder live;
   private ClusterFolder standby;
 
   @BeforeEach
   void unpackFolders() throws IOException {
-    unpack(Release.SIXTH.sample("secured.zip"));
+    unpack(release.sample("secured.zip"));
     live = new ClusterFolder(folder.resolve("live"));
     standby = new ClusterFolder(folder.resolve("standby"));
     Files.writeString(standby.path().resolve("authority/forerunners"), live.path() + "\n");
