@@ -275,6 +275,11 @@ public abstract class UpdateAttempt extends Attempt {
     return deferred.plus(reads);
   }
 
+  /** Whether what it has read of this object is a deferred commit's value. */
+  public boolean hasReadDeferred(long id) {
+    return deferred.contains(id);
+  }
+
   @Override
   boolean restsOnDeferredValues() {
     return !deferred.isEmpty();

@@ -3,11 +3,7 @@ package dev.keelson.torture.check;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.Event.Span;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +21,7 @@ final class Run {
   Version[] writes = NONE;
 
   Version[] reads = NONE;
+  private Set<Version> deferred = Set.of();
   Result result = Result.IN_DOUBT;
   long from = Long.MIN_VALUE;
   long to = Long.MAX_VALUE;
@@ -53,43 +50,20 @@ final class Run {
     return from != Long.MIN_VALUE && (tookEffect() || result == Result.THREW);
   }
 
-  /**
-   * From when on fresh runs must see all that this one saw. A discarded attempt may have read the
-   * values of a deferred commit, which bind others only once that is acknowledged.
-   */
-  long bindsFrom() {
-    if (result != Result.ABORTED) {
-      return to;
+  void readDeferred(Version version) {
+    if (deferred.isEmpty()) {
+      deferred = new HashSet<>();
     }
-    long micros = to;
-    Set<Run> open = new HashSet<>();
-    Deque<Run> readers = new ArrayDeque<>(List.of(this));
-    while (!readers.isEmpty()) {
-      for (Run writer : readers.pop().predecessors()) {
-        if (writer.to > to && open.add(writer)) {
-          if (!writer.acknowledged() || writer.from > to) {
-            return to; // It may not have been certain to commit, or had not even begun.
-          }
-          micros = Math.max(micros, writer.to);
-          readers.push(writer);
-        }
-      }
-    }
-    return micros;
+    deferred.add(version);
   }
 
-  /** The writers of what it read, and of what it replaced if it took effect. */
-  private List<Run> predecessors() {
-    List<Run> writers = new ArrayList<>();
-    for (Version read : reads) {
-      writers.add(read.writer);
-    }
-    for (Version write : tookEffect() ? writes : NONE) {
-      if (write.previous != null) {
-        writers.add(write.previous.writer);
-      }
-    }
-    return writers;
+  boolean hasReadDeferred(Version version) {
+    return deferred.contains(version);
+  }
+
+  /** Whether it read a deferred value, and was discarded without waiting for that one's number. */
+  boolean endedBeforeNumbers() {
+    return !deferred.isEmpty() && (result == Result.ABORTED || result == Result.FAILED);
   }
 
   Span span() {

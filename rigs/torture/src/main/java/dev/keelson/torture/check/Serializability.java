@@ -1,9 +1,14 @@
 package dev.keelson.torture.check;
 
 import dev.keelson.torture.history.Event;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -67,18 +72,54 @@ final class Serializability {
    * Adds a chain of one node for each moment at which a run ended, which keeps the edges linear.
    */
   private void addTimeline(List<Run> runs, long skewMicros) {
-    long[] ends = runs.stream().mapToLong(Run::bindsFrom).sorted().toArray();
+    long[] ends = runs.stream().mapToLong(run -> run.to).sorted().toArray();
     int first = graph.addNodes(ends.length);
     for (int i = 1; i < ends.length; i++) {
       graph.addEdge(first + i - 1, first + i);
     }
     for (Run run : runs) {
-      graph.addEdge(run.index, first + countBelow(ends, run.bindsFrom()));
+      for (Run settled : settledByTheEndOf(run)) {
+        graph.addEdge(settled.index, first + countBelow(ends, run.to));
+      }
       int endedBefore = run.mustBeFresh() ? countBelow(ends, run.from - skewMicros) : 0;
       if (endedBefore > 0) {
         graph.addEdge(first + endedBefore - 1, run.index);
       }
     }
+  }
+
+  /**
+   * The runs that must precede every fresh run which begins after this one has ended. A deferred
+   * commit need not, until it has its number. But it had begun by then, and had made its reads.
+   */
+  private List<Run> settledByTheEndOf(Run run) {
+    if (!run.endedBeforeNumbers()) {
+      return List.of(run);
+    }
+    List<Run> settled = new ArrayList<>();
+    Set<Run> visited = new HashSet<>();
+    Deque<Run> unnumbered = new ArrayDeque<>(List.of(run));
+    while (!unnumbered.isEmpty()) {
+      Run next = unnumbered.pop();
+      if (!visited.add(next)) {
+        continue;
+      }
+      if (next != run
+          && (next.to <= run.to || next.from > run.to + history.skewBetween(next, run))) {
+        settled.add(next);
+        continue;
+      }
+      for (Version read : next.reads) {
+        (next.hasReadDeferred(read) ? unnumbered : settled).add(read.writer);
+      }
+      for (Version write : next.tookEffect() ? List.of(next.writes) : List.<Version>of()) {
+        // What it replaced unseen may have been deferred too.
+        if (write.change == Event.Change.OVERWRITE && write.previous != null) {
+          unnumbered.add(write.previous.writer);
+        }
+      }
+    }
+    return settled;
   }
 
   private static int countBelow(long[] sorted, long limit) {

@@ -62,6 +62,9 @@ final class VersionOrder {
       Version version = trace(reader, read);
       if (version != null) {
         versions.add(version);
+        if (read.number() == Event.Read.DEFERRED) {
+          reader.readDeferred(version);
+        }
         Version own = reader.writeOf(read.key());
         if (own != null) {
           own.previous = version;
@@ -83,9 +86,10 @@ final class VersionOrder {
       findings.add(Anomaly.ABORTED_READ, () -> reader + " read " + read.key() + " from " + writer);
       return null;
     }
+    long number = read.number() == Event.Read.DEFERRED ? 0 : read.number();
     if (writer.number == 0) {
-      writer.number = read.number();
-    } else if (read.number() != 0 && read.number() != writer.number) {
+      writer.number = number;
+    } else if (number != 0 && number != writer.number) {
       findings.add(Anomaly.WRONG_NUMBER, () -> reader + " got " + read + " from " + writer);
     }
     return version;

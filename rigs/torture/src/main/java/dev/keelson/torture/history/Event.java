@@ -151,9 +151,13 @@ public sealed interface Event {
    * A value that was read.
    *
    * @param writer the run that the value names as its writer, or 0 if the object was absent
-   * @param number the commit number that the cluster gave for it, or 0 if it gave none
+   * @param number the commit number that the cluster gave for it, or 0 if it gave none, or {@link
+   *     #DEFERRED}
    */
-  record Read(long key, long writer, int checksum, long number) {}
+  record Read(long key, long writer, int checksum, long number) {
+    /** The value is a deferred commit's, which has no number yet. */
+    public static final long DEFERRED = -1;
+  }
 
   /** A value that was to be written. */
   record Write(long key, Change change, int checksum) {}

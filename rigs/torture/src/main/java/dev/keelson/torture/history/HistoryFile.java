@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryFile implements AutoCloseable {
   /** Earlier formats lack some kinds of event, and are read in the same way. */
-  static final int FORMAT = 8;
+  static final int FORMAT = 9;
 
   private static final String SUFFIX = ".history";
   static final Codec<Event> CODEC = Codec.of(Event.class);

@@ -3,6 +3,7 @@ package dev.keelson.torture.workload;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.txn.UpdateAttempt;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Change;
 import java.util.ArrayList;
@@ -36,8 +37,11 @@ final class Attempt {
 
   /** Reads an object that is never deleted, and not its number, which a deferred value lacks. */
   Value requireValue(View view, long key) {
+    Value value = wrap(view.get(key));
+    boolean deferred = view instanceof UpdateAttempt update && update.hasReadDeferred(key);
     return Objects.requireNonNull(
-        saw(key, wrap(view.get(key)), 0), () -> "Object " + key + " has vanished");
+        saw(key, value, deferred ? Event.Read.DEFERRED : 0),
+        () -> "Object " + key + " has vanished");
   }
 
   List<@Nullable Value> readMany(View view, long... keys) {

@@ -31,6 +31,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants each anomaly in a small history, beside the nearest history that is right. */
 class CheckerTest {
@@ -61,6 +64,15 @@ class CheckerTest {
     Tx reads(long key, long writer) {
       reads.add(new Event.Read(key, writer, (int) writer, writer));
       return this;
+    }
+
+    Tx readsDeferred(long key, long writer) {
+      reads.add(new Event.Read(key, writer, (int) writer, Event.Read.DEFERRED));
+      return this;
+    }
+
+    Tx reads(long key, long writer, boolean deferred) {
+      return deferred ? readsDeferred(key, writer) : reads(key, writer);
     }
 
     Tx writes(long key, Change change) {
@@ -177,10 +189,11 @@ class CheckerTest {
     assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
   }
 
-  @Test
-  void aDeferredValueThatADiscardedAttemptSawBindsOthersOnceItIsAcknowledged() {
+  @ParameterizedTest
+  @EnumSource(names = {"ABORTED", "FAILED"})
+  void aDeferredValueThatADiscardedAttemptSawBindsOthersOnceItIsAcknowledged(Result discarded) {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
-    new Tx(3).reads(X, 2).ends(ABORTED, 20, 30);
+    new Tx(3).readsDeferred(X, 2).ends(discarded, 20, 30);
     new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
     assertThat(audit(2, SETUP).anomalies()).isEmpty();
     new Tx(5).reads(X, SETUP).ends(COMMITTED, 51, 60);
@@ -188,23 +201,80 @@ class CheckerTest {
   }
 
   @Test
-  void findsADiscardedAttemptThatReadFromTheFuture() {
-    new Tx(3).reads(X, 2).ends(ABORTED, 20, 30);
-    new Tx(2).appends(X, SETUP).ends(COMMITTED, 40, 50);
+  void aDeferredCommitWhoseClientDiedMayGetItsNumberLate() {
+    new Tx(2).appends(X, SETUP).dies();
+    new Tx(3).readsDeferred(X, 2).ends(ABORTED, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(2, SETUP).anomalies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void anyOtherValueThatADiscardedAttemptSawBindsOthersAtOnce(long number) {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    add("ann", new Event.Ran(3, List.of(new Event.Read(X, 2, 2, number)), List.of()));
+    add("ann", new Event.Ended(3, ABORTED, 20, 20, 30, 0, ""));
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
     assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
   }
 
   @Test
-  void findsADiscardedAttemptThatReadWhatWasNotYetDecided() {
+  void aNumberedValueBindsOthersWhileItsCommitIsInDoubt() {
+    new Tx(2).appends(X, SETUP).ends(IN_DOUBT, 10, 50);
+    add("bob", new Event.Resolved(2, COMMITTED, 2, 30 * SECOND));
+    new Tx(3).reads(X, 2).ends(ABORTED, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 25 * SECOND, 26 * SECOND);
+    new Tx(5).reads(X, 2).reads(Y, SETUP).ends(AUDITED, 40 * SECOND, 41 * SECOND);
+    assertThat(check(Duration.ZERO).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void aNumberedValueBindsOthersBesideADeferredOne() {
+    new Tx(3).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(2).appends(Y, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(4).readsDeferred(X, 3).reads(Y, 2).ends(ABORTED, 20, 30);
+    new Tx(5).reads(Y, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void whatADeferredCommitReadBindsOthersOnceItsValueIsSeen() {
+    new Tx(2).appends(Y, SETUP).ends(COMMITTED, 5, 50);
+    new Tx(3).appends(X, SETUP).reads(Y, 2).ends(COMMITTED, 10, 50);
+    new Tx(4).readsDeferred(X, 3).ends(ABORTED, 20, 30);
+    new Tx(5).reads(Y, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void findsACommitThatBeganAfterALaterOneWasSeenWithItsNumber() {
+    new Tx(3).appends(X, SETUP).ends(COMMITTED, 10, 50);
     new Tx(4).reads(X, 3).ends(ABORTED, 20, 30);
+    new Tx(2).reads(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 35, 40);
+    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsADiscardedAttemptThatReadFromTheFuture(boolean deferred) {
+    new Tx(3).reads(X, 2, deferred).ends(ABORTED, 20, 30);
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 40, 50);
+    assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsADiscardedAttemptThatReadWhatWasNotYetDecided(boolean deferred) {
+    new Tx(4).reads(X, 3, deferred).ends(ABORTED, 20, 30);
     new Tx(2).appends(Y, SETUP).ends(COMMITTED, 35, 40);
     new Tx(3).appends(X, SETUP).reads(Y, 2).ends(COMMITTED, 10, 50);
     assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
   }
 
-  @Test
-  void findsADiscardedAttemptThatReadAnOverwriteOfALaterCommit() {
-    new Tx(4).reads(X, 3).ends(ABORTED, 20, 30);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsADiscardedAttemptThatReadAnOverwriteOfALaterCommit(boolean deferred) {
+    new Tx(4).reads(X, 3, deferred).ends(ABORTED, 20, 30);
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 35, 40);
     new Tx(3).writes(X, Change.OVERWRITE).ends(COMMITTED, 10, 50);
     assertThat(audit(3, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);

@@ -10,7 +10,7 @@ class HistoryFileTest {
     assertThat(HistoryFile.FORMAT + " " + HistoryFile.CODEC.layout())
         .isEqualToNormalizingWhitespace(
             """
-            8 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
+            9 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
             OVERWRITE, DELETE] int)*), 3=(long [COMMITTED, AUDITED, THREW, ABORTED, FAILED,
             IN_DOUBT, OBSERVED] long long long long string), 4=(long [COMMITTED, AUDITED, THREW, ABORTED,
             FAILED, IN_DOUBT, OBSERVED] long long), 5=(longs (long long)), 6=(string (long long)),
