@@ -1,6 +1,6 @@
 # The torture checker demanded an order that is not promised
 
-**Corrected.** It reported a `STALE_READ` in two seeds of [the final record](../measurements/the-record-of-the-final-code.md#torture), and then failed `TortureTest` in a full run of the tests, at `58393d22`.
+**Replaced** by [a checker that excuses only deferred reads](the-checker-excused-more-than-deferred-reads.md). It reported a `STALE_READ` in two seeds of [the final record](../measurements/the-record-of-the-final-code.md#torture), and then failed `TortureTest` in a full run of the tests, at `58393d22`.
 
 Each cycle ran through a discarded attempt. That had read the value of a deferred commit, which was not yet acknowledged. A transaction that began just afterwards was ordered before the deferred commit.
 The guarantees allow this, and did in 0.6.0: a transaction sees every commit that was *acknowledged* before it began, and a discarded attempt may see deferred values. An independent model tester traced the first two cycles, and the lead the third.

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WiresTest {
@@ -32,6 +33,19 @@ class WiresTest {
       try (Socket callee = server.accept()) {
         assertThat(callee.getInputStream().readAllBytes()).isEqualTo(sent);
       }
+    }
+  }
+
+  @Test
+  void loopsThatStartTogetherGetThreadsOfTheirOwn() {
+    try (var wires = new Wires(new Wires.Shape(1, 0, false, 1), List.of())) {
+      assertThat(
+              IntStream.range(0, 10_000)
+                  .parallel()
+                  .mapToObj(_ -> wires.newThread(() -> {}))
+                  .distinct()
+                  .count())
+          .isEqualTo(10_000);
     }
   }
 
