@@ -96,6 +96,39 @@ public sealed interface TakeOverPlan {
     return within.size() < site.size() ? ofPart(within, site) : ready(site, candidate, site);
   }
 
+  /**
+   * Objects if most mirrors of every shard may have confirmed a commit that the plan lacks. One
+   * that has restarted cannot tell whether a shard that it is copying was whole before.
+   */
+  static TakeOverPlan unlessMoreWasConfirmed(
+      TakeOverPlan plan, Collection<MirrorState> answers, Collection<Integer> gone) {
+    if (!(plan instanceof Ready ready)) {
+      return plan;
+    }
+    long end = ready.candidate.held().commit();
+    List<MirrorState> further =
+        among(List.copyOf(answers), ready.candidate.site(), ready.candidate.era()).stream()
+            .filter(one -> one.held().commit() > end && !gone.contains(one.node()))
+            .toList();
+    for (int shard = 0; shard < ready.candidate.shards().size(); shard++) {
+      List<Integer> copies = ready.candidate.shards().get(shard).nodes();
+      int witnesses = 0;
+      for (MirrorState one : further) {
+        if (copies.contains(one.node()) && (one.held().has(shard) || !one.hasCaughtUp())) {
+          witnesses++;
+        }
+      }
+      if (2 * witnesses <= copies.size()) {
+        return plan;
+      }
+    }
+    return new Objection(
+        ("The site can go on only from commit %d, but nodes %s may have confirmed later ones."
+                + " Bring the main site back, or try `keelson salvage` on the nodes' folders. To"
+                + " give those commits up, name these nodes in --gone.")
+            .formatted(end, further.stream().map(MirrorState::node).toList()));
+  }
+
   /** Those that are left out may know best what will be lost. */
   private static TakeOverPlan ofPart(List<MirrorState> part, List<MirrorState> site) {
     TakeOverPlan plan = ofSite(part);

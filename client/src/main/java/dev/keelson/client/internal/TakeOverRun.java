@@ -88,6 +88,7 @@ public final class TakeOverRun {
         bystanders.addAll(answers.keySet());
         ready.nodes().forEach(one -> bystanders.remove(one.node()));
         plan = unlessAbsentKnowMore(ready);
+        plan = TakeOverPlan.unlessMoreWasConfirmed(plan, answers.values(), gone);
       }
       if (!(plan instanceof Objection objection)) {
         return plan;

@@ -36,6 +36,7 @@ final class SiteNemesis {
     ISOLATE_MIRROR,
     FULL_MIRROR,
     SLOW_MIRROR_DISK,
+    SLOW_CHECKPOINTS,
     CUT_LINK,
     NARROW_LINK
   }
@@ -130,6 +131,13 @@ final class SiteNemesis {
 
   private void loseMainSite() {
     List<Machine> old = sites.main();
+    boolean isBacklogged = world.chance(0.3);
+    if (isBacklogged) {
+      long micros = world.spread(4 * SECONDS, 12 * SECONDS);
+      sites.second().forEach(mirror -> mirror.delayCheckpoints(micros));
+      world.run(world.spread(2 * micros, 3 * micros));
+      sites.second().forEach(mirror -> mirror.delayCheckpoints(0));
+    }
     if (world.chance(0.5)) {
       inflict(
           world.pick(
@@ -152,7 +160,7 @@ final class SiteNemesis {
       old.forEach(Machine::crash);
     }
     Machine absent = world.pick(sites.second());
-    if (world.chance(0.2)) {
+    if (isBacklogged || world.chance(0.2)) {
       sites.second().forEach(Machine::crash);
       sites.second().forEach(Machine::start);
     }
@@ -269,6 +277,14 @@ final class SiteNemesis {
       case SLOW_MIRROR_DISK -> {
         mirror.setDiskSlowness((int) world.spread(5, 200));
         later(() -> mirror.setDiskSlowness(1));
+      }
+      case SLOW_CHECKPOINTS -> {
+        for (Machine node : sites.second()) {
+          if (world.chance(0.8)) {
+            node.delayCheckpoints(world.spread(SECONDS, 15 * SECONDS));
+            later(() -> node.delayCheckpoints(0));
+          }
+        }
       }
       case CUT_LINK -> {
         sites.cutLink(world.pick(List.of(Network.Cut.values())));

@@ -14,6 +14,12 @@ public final class RaftLimits {
   /** The weight of the entries that a follower is sent ahead of those that it has acknowledged. */
   public static final long APPEND_WINDOW_BYTES = 4 << 20;
 
+  /**
+   * A mirror takes no entries while those that it has not applied weigh more. The leader's window
+   * cannot hold it back once it has applied less than the leader keeps.
+   */
+  public static final long UNAPPLIED_BYTES = 3 * APPEND_WINDOW_BYTES;
+
   /** How much of a snapshot is sent ahead of what its receiver has confirmed. */
   public static final int SNAPSHOT_WINDOW_BYTES = 4 << 20;
 

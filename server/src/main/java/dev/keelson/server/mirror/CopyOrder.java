@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a site able to take over while it copies what it has missed. A node that takes a snapshot
- * of the log has no whole shard until it has copied the objects and then their history. So a
- * <em>first group</em> with one mirror of each shard goes ahead, while the others keep the last
- * cut, and those then copy from it.
+ * of the log, or passes over values that the main site has dropped, lacks part of a shard until it
+ * has copied the objects and then their history. So a <em>first group</em> with one mirror of each
+ * shard goes ahead, while the others keep the last cut, and those then copy from it.
  *
  * <p>The group is one zone, or one node that has none. One that has not ended an earlier copy is
  * preferred, since another may be all that the site has. If no such group leaves most of the site
@@ -31,7 +31,7 @@ final class CopyOrder {
     this.site = site;
   }
 
-  /** Whether this node may give up its state for the snapshot at this index. */
+  /** Whether this node may give up its state to get to this index. */
   boolean mayJumpTo(long index, Topology second, boolean isFull) {
     List<MirrorProgress> all =
         second.nodes().stream()

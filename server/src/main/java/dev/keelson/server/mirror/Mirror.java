@@ -11,6 +11,7 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.MirrorProgress;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ final class Mirror {
   private final Feed feed;
   private final MirroredShards shards;
   private final SiteProgress site;
+  private final CopyOrder order;
   private final Tail tail;
   private final ValueFetcher fetcher;
   private final NeighbourReads neighbours;
@@ -38,6 +40,12 @@ final class Mirror {
 
   /** By shard, the last commit whose values could not be had. Its replica must mend that. */
   private final Int2LongOpenHashMap goneThrough = new Int2LongOpenHashMap();
+
+  /** The wants whose values cannot be had, and which this node has not yet passed over. */
+  private final List<Want> gone = new ArrayList<>();
+
+  /** Whether it holds more than a node that waits, and may not leave that one behind. */
+  private boolean waitsWithOthers;
 
   private MirrorProgress reported =
       new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
@@ -53,10 +61,14 @@ final class Mirror {
     feed = parts.feed();
     shards = parts.shards().forMirror();
     this.site = site;
+    order = new CopyOrder(context.node(), site);
     tail = new Tail(context, raft, feed, shards, parts.onTopology());
-    fetcher = new ValueFetcher(context, feed, raft, shards, sources, this::onGone);
+    fetcher = new ValueFetcher(context, feed, raft, shards, sources, gone::add);
     neighbours = new NeighbourReads(context, feed, tail, parts.shards()::onMessage);
     reportedMicros = context.now() - MirrorLimits.IDLE_REPORT_MICROS;
+    // At a start all of this is on disk, and a take-over must see it however slow the next sync is.
+    tail.scan();
+    tail.noteComplete();
   }
 
   boolean matchesLog() {
@@ -67,6 +79,15 @@ final class Mirror {
   boolean staysMirror() {
     tail.scan();
     return tail.last().topology.isMirror(context.node());
+  }
+
+  boolean mayJumpTo(long index) {
+    return order.mayJumpTo(index, feed.ledger().topology().mirrors(), context.host().diskIsFull());
+  }
+
+  /** Whether it keeps its state for a take-over, since going on would give that up. */
+  boolean waits() {
+    return raft.defersSnapshot() || !gone.isEmpty() || waitsWithOthers;
   }
 
   void close() {
@@ -107,12 +128,15 @@ final class Mirror {
     tail.admit(fetcher::fetch);
     fetcher.step(tail.last().topology);
     neighbours.step();
+    if (hasNews) {
+      passOverGone();
+    }
     tail.noteComplete();
     if (mayApply) {
       report();
       if (hasNews) {
         hasNews = false;
-        long limit = site.applyLimit(tail.held().topology.mirrorShards());
+        long limit = applyLimit();
         // A node with no room follows the others without the values, as a full replica does.
         raft.commitThrough(
             context.host().diskIsFull() ? limit : Math.min(limit, tail.held().index));
@@ -150,9 +174,26 @@ final class Mirror {
                     && !held.has(shard));
   }
 
-  private void onGone(Want want) {
-    goneThrough.mergeLong(want.shard, want.decision.number(), Math::max);
-    whole.clear(want.shard);
+  /** One entry past those that wait is enough, since they then count as left behind. */
+  private long applyLimit() {
+    long limit = site.applyLimit(tail.held().topology.mirrorShards());
+    boolean isHeldUp =
+        limit == raft.appliedIndex() && tail.held().index > limit && site.isKeptAt(limit);
+    waitsWithOthers = isHeldUp && !mayJumpTo(limit + 1);
+    return isHeldUp && !waitsWithOthers ? limit + 1 : limit;
+  }
+
+  private void passOverGone() {
+    gone.removeIf(want -> want.entry.isPassed);
+    if (!gone.isEmpty()
+        && mayJumpTo(gone.stream().mapToLong(want -> want.entry.index).max().orElseThrow())) {
+      for (Want want : gone) {
+        goneThrough.mergeLong(want.shard, want.decision.number(), Math::max);
+        whole.clear(want.shard);
+        want.end();
+      }
+      gone.clear();
+    }
   }
 
   private void reviewShards() {
@@ -176,7 +217,7 @@ final class Mirror {
                 : REPORT_MICROS_PER_NODE * nodes.size());
     if (context.now() >= dueMicros) {
       boolean isFull = context.host().diskIsFull();
-      boolean waits = raft.defersSnapshot();
+      boolean waits = waits();
       boolean fetches = raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
       reported =

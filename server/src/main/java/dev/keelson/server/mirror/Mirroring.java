@@ -60,12 +60,8 @@ public final class Mirroring {
     sources = new Sources(context, feed, site);
     cut = new CutWatch(context, raft, feed, site);
     takeOver = new TakeOverSteps(parts, this::held);
-    CopyOrder order = new CopyOrder(context.node(), site);
-    raft.takeSnapshotsIf(
-        index ->
-            mirror == null
-                || order.mayJumpTo(
-                    index, feed.ledger().topology().mirrors(), context.host().diskIsFull()));
+    raft.takeSnapshotsIf(index -> mirror == null || mirror.mayJumpTo(index));
+    raft.applyOnlyIf(parts.shards::keepsUpWithLog);
     followRole();
   }
 
@@ -146,7 +142,7 @@ public final class Mirroring {
           "has commits that the main site has lost, so that site was rolled back and serves old"
               + " data. Stop it, and run `keelson take-over`. To give those commits up instead,"
               + " start this node with an empty data folder");
-    } else if (raft.defersSnapshot()) {
+    } else if (mirror != null && mirror.waits()) {
       return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
     } else if (raft.leader() != 0) {
       return List.of();

@@ -58,6 +58,19 @@ final class SiteProgress {
         && progress.held().index() < raft.appliedIndex();
   }
 
+  /** Whether another node keeps the state at this index, and so holds up those that hold more. */
+  boolean isKeptAt(long index) {
+    for (int node : heard.keySet()) {
+      if (node != context.node()
+          && fresh(node) instanceof MirrorProgress progress
+          && progress.waits()
+          && progress.held().index() == index) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The node's report, unless that is stale. */
   @Nullable MirrorProgress fresh(int node) {
     return heard.get(node) instanceof Heard last

@@ -1,5 +1,6 @@
 package dev.keelson.server.mirror;
 
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -159,6 +160,7 @@ final class Tail {
           onTopology.accept(topology);
         }
         case Command.SkipTo(long number) -> entry.commit = number;
+        case Command.TakeOver _ -> entry.commit = TakeOver.resumeAfter(entry.commit);
         case Command.Timestamp(long millis) -> entry.datedMillis = millis;
         default -> {}
       }
@@ -168,6 +170,12 @@ final class Tail {
       IntPredicate isHere =
           shard ->
               before.places(shard, context.node()) || entry.topology.places(shard, context.node());
+      for (int shard : decision.shards()) {
+        if (shards.staged(shard, decision.commit().stageKey()) instanceof Staged earlier) {
+          entry.bytes += earlier.weight();
+          admittedBytes += earlier.weight();
+        }
+      }
       // The others may have been sent the entry without them, and then ask this node.
       decision.loggedParts().stream()
           .filter(part -> isHere.test(part.shard()))

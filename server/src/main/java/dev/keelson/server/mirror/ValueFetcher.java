@@ -261,8 +261,8 @@ final class ValueFetcher {
       if (want.isEnded()) {
         return;
       } else if (version.kind() == Version.Kind.WITHHELD) {
+        want.abandon();
         onGone.accept(want);
-        want.end();
         return;
       }
       want.add(version);

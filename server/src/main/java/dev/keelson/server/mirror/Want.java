@@ -48,6 +48,11 @@ final class Want {
     return isEnded || entry.isPassed;
   }
 
+  /** Its values cannot be had. The entry still lacks them. */
+  void abandon() {
+    isEnded = true;
+  }
+
   void end() {
     isEnded = true;
     entry.lacking--;

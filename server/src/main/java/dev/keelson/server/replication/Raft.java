@@ -26,6 +26,7 @@ import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.WalRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -147,6 +148,9 @@ public final class Raft {
 
   /** Says whether this node may give up its state for the snapshot at an index. */
   private LongPredicate takesSnapshot = _ -> true;
+
+  /** Says whether the next committed entry may be applied now. */
+  private BooleanSupplier appliesNext = () -> true;
 
   /** Whether a take-over has left this node behind. It then takes part in nothing. */
   private boolean isSuperseded;
@@ -362,6 +366,10 @@ public final class Raft {
     takesSnapshot = index;
   }
 
+  public void applyOnlyIf(BooleanSupplier isReady) {
+    appliesNext = isReady;
+  }
+
   /** Whether it needs the leader's snapshot, and may not take it yet. */
   public boolean defersSnapshot() {
     return following != null && following.deferred != null;
@@ -528,7 +536,7 @@ public final class Raft {
       List<Integer> before = isNoted ? log.voters() : log.votersAt(commitIndex);
       commitIndex = Math.max(commitIndex, leading.committedIndex(before));
     }
-    for (long weight = 0; appliedIndex < commitIndex && weight < APPLY_WEIGHT; ) {
+    for (long weight = 0; hasWorkDue() && weight < APPLY_WEIGHT; ) {
       LogEntry entry = log.entry(++appliedIndex);
       weight += entry.weight();
       if (entry.body() instanceof LogEntry.Data data) {
@@ -542,9 +550,9 @@ public final class Raft {
     }
   }
 
-  /** Whether committed entries are still to be applied. */
+  /** Whether a committed entry can be applied now. */
   public boolean hasWorkDue() {
-    return appliedIndex < commitIndex;
+    return appliedIndex < commitIndex && appliesNext.getAsBoolean();
   }
 
   public void runWaiters() {
@@ -644,6 +652,9 @@ public final class Raft {
       aheadInEra = era();
       dropRole();
       return;
+    } else if (isHeldBack
+        && log.weightBetween(appliedIndex, log.lastIndex()) > RaftLimits.UNAPPLIED_BYTES) {
+      return;
     }
     if (machine.identity() != 0
         && follower.accept(append, isRelayed, commitIndex, boot, context.now())) {
@@ -671,12 +682,13 @@ public final class Raft {
         && follower.incoming().add(piece) instanceof LogSnapshot snapshot) {
       offer(follower, snapshot);
     }
-    if (piece.index() >= commitIndex && log.holds(piece.index(), piece.term())) {
-      commitIndex = piece.index();
+    boolean isLogged = log.holds(piece.index(), piece.term());
+    if (piece.index() >= commitIndex && isLogged) {
+      commitIndex = isHeldBack ? commitIndex : piece.index();
       follower.match(piece.index(), context.now());
     }
     int received =
-        piece.index() <= commitIndex || follower.deferred != null
+        piece.index() <= commitIndex || isLogged || follower.deferred != null
             ? piece.length()
             : follower.incoming().received(piece.index());
     context.send(from, new Installing(machine.identity(), log.term(), piece.index(), received));

@@ -2,6 +2,7 @@ package dev.keelson.server.shard;
 
 import dev.keelson.server.history.HistoryUpkeep;
 import dev.keelson.server.wire.Staged;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,14 @@ public final class MirroredShards {
   private final Staging staging;
   private final IntFunction<@Nullable Replica> replicas;
   private final HistoryUpkeep history;
+  private final BooleanSupplier restartsAsMirror;
 
-  MirroredShards(Staging staging, IntFunction<@Nullable Replica> replicas, HistoryUpkeep history) {
+  MirroredShards(
+      Staging staging,
+      IntFunction<@Nullable Replica> replicas,
+      HistoryUpkeep history,
+      BooleanSupplier restartsAsMirror) {
+    this.restartsAsMirror = restartsAsMirror;
     this.history = history;
     this.staging = staging;
     this.replicas = replicas;
@@ -35,7 +42,8 @@ public final class MirroredShards {
    * Whether this node's disk alone gives the shard up to the last applied decision, with its past.
    */
   public boolean isSelfContained(int shard) {
-    return replicas.apply(shard) instanceof Replica replica
+    return restartsAsMirror.getAsBoolean()
+        && replicas.apply(shard) instanceof Replica replica
         && replica.isSelfContained()
         && history.isMended(shard);
   }

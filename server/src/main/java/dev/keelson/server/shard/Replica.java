@@ -225,10 +225,20 @@ final class Replica {
 
   private boolean isUpToDate() {
     return state != State.COPYING
-        && queue.isEmpty()
         && replayThrough == NONE
         && applied() >= readableFrom
-        && isWholeAt(applied());
+        && isWholeAt(applied())
+        && (queue.isEmpty() || applied() >= feed.ledger().shard(shard).floor())
+        && queue.stream().allMatch(this::isStaged);
+  }
+
+  /** Whether it has a decision to apply, and needs no peer for that. */
+  boolean hasNextWrites() {
+    return queue.peek() instanceof Pending first && isStaged(first);
+  }
+
+  private boolean isStaged(Pending pending) {
+    return staging.has(shard, pending.decision.commit().stageKey());
   }
 
   /** Whether it lacks writes that its disk has no room for. */

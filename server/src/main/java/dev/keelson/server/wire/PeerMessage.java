@@ -427,7 +427,7 @@ public sealed interface PeerMessage {
    *
    * @param fetches whether it can get values from the main site, as far as it knows
    * @param copies whether it lacks part of a shard
-   * @param waits whether the leader's log has left it behind, and it keeps its state for now
+   * @param waits whether the main site's log or history has left it behind, and it keeps its state
    * @param isFull whether its disk has no room for more
    */
   @Tag(210)

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
@@ -38,6 +39,24 @@ class ReplicationTest {
     group = RaftGroup.of(3, 2);
     assertCommitWaitsForTheLastOf(2, 3);
     assertThat(group.text(5)).isEqualTo("a");
+  }
+
+  @Test
+  void aNodeThatIsHeldBackLogsOnlySoMuchAndCatchesUpLater() {
+    group = RaftGroup.of(3, 1);
+    Raft mirror = group.raft(4);
+    mirror.holdBack(true);
+    String entry = "a".repeat(200_000);
+
+    for (long bytes = 0; bytes < 3 * RaftLimits.UNAPPLIED_BYTES / 2; bytes += entry.length()) {
+      group.propose(1, entry);
+      group.run(20);
+    }
+
+    assertThat(mirror.unapplied().mapToLong(data -> data.length).sum())
+        .isLessThan(RaftLimits.UNAPPLIED_BYTES + 2 * RaftLimits.APPEND_BYTES);
+    mirror.commitThrough(Long.MAX_VALUE);
+    group.runUntil(() -> mirror.lastIndex() == group.raft(1).lastIndex());
   }
 
   /** Figure 8 of the Raft paper. */

@@ -42,7 +42,7 @@ public final class TakeOverCommand extends Subcommand {
       names = "--gone",
       split = ",",
       paramLabel = "NODE",
-      description = "Mirrors that cannot be started, although they may have more than the others.")
+      description = "Mirrors to do without, although they may have confirmed more than the others.")
   List<Integer> gone = List.of();
 
   @Override
