@@ -238,6 +238,14 @@ public final class History {
         + shards.values().stream().flatMap(ShardHistory::fileSets).mapToLong(FileSet::bytes).sum();
   }
 
+  /** What the store holds of its shards, replaced versions included. */
+  long storedBytes() {
+    return shards.keySet().stream()
+        .filter(shard -> shard != CommitLog.SHARD)
+        .mapToLong(context.host()::storedBytes)
+        .sum();
+  }
+
   /** About when the oldest part begins. */
   public long sinceMillis() {
     return patches()

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * and says how far the horizon should rise for this node's time and share of the disk.
  *
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
- * quarter of what may be kept, and the oldest is dropped whole. What a span deleted or shrank
- * counts, since its store snapshot holds that. A pinned span is not joined: it costs one store
- * snapshot and usually one file, until an {@link Archive} replaces it.
+ * quarter of what there is, and the oldest is dropped whole. So the room may end at any size of the
+ * history, and costs a quarter more than it needs at most. What a span deleted or shrank counts,
+ * since its store snapshot holds that. A pinned span is not joined: it costs one store snapshot and
+ * usually one file, until an {@link Archive} replaces it.
  *
  * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. It gives
  * notice first, so that the horizon rises before the last replica drops a commit. What another
@@ -36,10 +37,21 @@ final class Retention {
   /**
    * A closed span or a patch.
    *
+   * @param bytes of its files
+   * @param shrunkBytes what the store holds for it beyond those
    * @param isCharged whether its files count towards the share
    */
   private record Part(
-      long closedMillis, long lastCommit, long bytes, boolean isCharged, boolean mayGo) {
+      long closedMillis,
+      long lastCommit,
+      long bytes,
+      long shrunkBytes,
+      boolean isCharged,
+      boolean mayGo) {
+    long weightBytes() {
+      return bytes + shrunkBytes;
+    }
+
     long chargedBytes() {
       return isCharged ? bytes : 0;
     }
@@ -49,6 +61,15 @@ final class Retention {
   private record Notice(Part last, long through, long dueMicros) {}
 
   private static final int PARTS = 4;
+
+  /** However short the history, a span may hold this much, if there is room for four of them. */
+  private static final long SMALL_PART_BYTES = 4 << 20;
+
+  /** And this much in any case, or a full disk would keep a span for each checkpoint. */
+  private static final long LEAST_PART_BYTES = 64 << 10;
+
+  /** A smaller generation is not worth a checkpoint of its own, however little room there is. */
+  private static final long LEAST_CUT_BYTES = 1 << 20;
 
   /** More pinned spans than this are joined like any others. They stay readable. */
   private static final int MAX_PINNED_APART = 16;
@@ -75,11 +96,13 @@ final class Retention {
   private final List<Span> spans;
 
   private final ShrinkageWeigher weigher;
+  private final PendingRoom pending = new PendingRoom();
   private final long startMicros;
   private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
   private long unpinMicros = Long.MAX_VALUE;
   private long displacedBytes;
+  private boolean hadFreeSpace = true;
   private @Nullable Notice notice;
 
   /** The horizon that would pass all that has gone for room, until fetching it again begins. */
@@ -118,18 +141,54 @@ final class Retention {
     dropThrough(pins.horizon());
     // An outdated ledger may lack a pin. Only writes that wait for room are more pressing.
     boolean awaitsPins = space.isFull() && context.now() - startMicros <= YOUNG_MICROS;
-    if (mustMakeRoom() && (areCurrent || space.overdrawn()) && !awaitsPins) {
-      makeRoom(-budget.spareBytes(), pins.horizon());
+    if (mustMakeRoom()
+        && (areCurrent || space.overdrawn())
+        && !awaitsPins
+        && neededBytes(space, budget) > 0) {
+      makeRoom(neededBytes(space, budget), pins.horizon());
     } else {
       notice = null;
     }
     if (!space.isFull()) {
       leastOwnSpare.add(context.now(), ownSpareBytes());
     }
-    weigher.tick(budget.shareBytes() / PARTS);
-    join(budget);
+    sizeSpans(budget);
     store.chargeFrom(oldestCharged());
     store.setClearable(!space.isShort() || !holdsOnly(pins.baselines()));
+  }
+
+  /** How much of the history must go, given that it is short of room. */
+  private long neededBytes(DiskSpace space, HistoryStore.Budget budget) {
+    long bytes = Math.max(1, -budget.spareBytes());
+    if (space.isFull() && space.marginBytes() > 0) {
+      // It stays full whatever goes. Half a margin lets the node work.
+      bytes = Math.min(bytes, space.marginBytes() / 2);
+    }
+    boolean isClearing = !space.overdrawn() && space.state() != DiskSpace.State.HELD_BY_HISTORY;
+    return bytes - (isClearing ? pending.left(history.storedBytes(), context.now()) : 0);
+  }
+
+  private void sizeSpans(HistoryStore.Budget budget) {
+    long heldBytes = parts().filter(Part::isCharged).mapToLong(Part::weightBytes).sum();
+    long growthBytes = Math.min(budget.shareBytes() - heldBytes, budget.spareBytes());
+    long partOfRoom = Math.max(0, heldBytes + growthBytes) / PARTS;
+    weigher.tick(partOfRoom);
+    cutIfDue(partOfRoom);
+    long partBytes =
+        Math.max(heldBytes / PARTS, Math.clamp(partOfRoom, LEAST_PART_BYTES, SMALL_PART_BYTES));
+    join(Math.min(partBytes, budget.shareBytes() / PARTS), budget.keepMillis());
+  }
+
+  /** Ends the open span before it outgrows a part. */
+  private void cutIfDue(long partBytes) {
+    Span open = spans.getLast();
+    long cutBytes = Math.max(LEAST_CUT_BYTES, partBytes / 2);
+    if (open.shrunkBytes >= cutBytes
+        || (partBytes > 0
+            && open.memoryBytes() >= 2 * cutBytes
+            && history.nowMillis() - open.openedMillis > YOUNG_MICROS / 1000)) {
+      history.requestCheckpoint();
+    }
   }
 
   /**
@@ -194,6 +253,7 @@ final class Retention {
                         span.closedMillis,
                         span.lastCommit(),
                         span.saved ? span.fileBytes() : span.memoryBytes(),
+                        span.shrunkBytes,
                         span.saved && !pinned.spans.contains(span) && !span.isDamaged(),
                         mayDrop(span))),
         history
@@ -204,6 +264,7 @@ final class Retention {
                         patch.stretch().closedMillis(),
                         patch.stretch().through(),
                         patch.files().bytes(),
+                        0,
                         !pinned.patches.contains(patch) && !patch.isDamaged(),
                         !pinned.patches.contains(patch))));
   }
@@ -283,7 +344,7 @@ final class Retention {
 
   private void makeRoom(long bytes, long horizon) {
     if (notice == null && context.now() >= nextDropMicros) {
-      notice = noticeFor(Math.max(1, bytes));
+      notice = noticeFor(bytes);
     }
     if (notice instanceof Notice(Part last, long through, long dueMicros)
         && (through <= horizon || context.now() >= dueMicros)) {
@@ -307,7 +368,7 @@ final class Retention {
       }
       last = part;
       through = part.bytes > 0 ? Math.max(through, part.lastCommit) : through;
-      bytes -= part.bytes;
+      bytes -= part.weightBytes();
     }
     return last == null ? null : new Notice(last, through, context.now() + NOTICE_MICROS);
   }
@@ -343,10 +404,15 @@ final class Retention {
 
   /**
    * A full disk saves commits in its reserve, and an overdrawn one only those that are pinned. They
-   * go again within seconds, unless pinned.
+   * go again within seconds, unless pinned. What even the reserve had no room for is saved once
+   * there is some.
    */
   private void lendReserve() {
     DiskSpace space = context.host().diskSpace();
+    if (hasFreeSpace() && !hadFreeSpace) {
+      spans.forEach(span -> span.triedReserve = false);
+    }
+    hadFreeSpace = hasFreeSpace();
     spans.forEach(span -> span.favoured = !space.overdrawn() || pinned.spans.contains(span));
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
@@ -471,7 +537,7 @@ final class Retention {
             || (space.overdrawn() && (span.onReserve || !space.isFull())));
   }
 
-  private void join(HistoryStore.Budget budget) {
+  private void join(long partBytes, long keepMillis) {
     List<Span> apart = pinned.spans.stream().limit(MAX_PINNED_APART).toList();
     for (int i = 0; i < spans.size() - 2; ) {
       Span span = spans.get(i);
@@ -486,8 +552,8 @@ final class Retention {
           && !apart.contains(next)
           && span.isWeighed()
           && next.isWeighed()
-          && span.weightBytes() + next.weightBytes() <= budget.shareBytes() / PARTS
-          && next.closedMillis - span.openedMillis <= budget.keepMillis() / PARTS) {
+          && span.weightBytes() + next.weightBytes() <= partBytes
+          && next.closedMillis - span.openedMillis <= keepMillis / PARTS) {
         span.absorb(spans.remove(i + 1));
       } else {
         i++;
@@ -502,6 +568,7 @@ final class Retention {
   }
 
   private void drop(Span span) {
+    pending.add(span.shrunkBytes, history.storedBytes(), context.now());
     spans.remove(span);
     span.release();
   }

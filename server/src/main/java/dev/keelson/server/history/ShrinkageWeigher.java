@@ -10,9 +10,6 @@ import dev.keelson.server.support.CoreContext;
  * Without this one span could outgrow the history's share, and all its commits would go at once.
  */
 final class ShrinkageWeigher {
-  /** However small the share, less shrinkage than this is not worth a checkpoint. */
-  private static final long LEAST_CUT_BYTES = 1 << 20;
-
   private final CoreContext context;
   private final History history;
 
@@ -21,29 +18,18 @@ final class ShrinkageWeigher {
     this.history = history;
   }
 
-  /**
-   * Asks for a checkpoint once the open span has shrunk the store by half of what a part may hold.
-   */
+  /** Weighs the new writes, if the store is larger than what one span may hold. */
   void tick(long partBytes) {
+    boolean hasShare = context.host().history().budget().shareBytes() > 0;
     for (Span span : history.spans) {
       if (!span.unweighed.isEmpty() && span.hasStoreSnapshot() && !span.isBeingWeighed) {
         FirstWrites writes = span.takeUnweighed();
         // No span holds more of a store than there is, and without a share none is kept.
-        if (partBytes > 0 && storedBytes() > partBytes) {
+        if (hasShare && history.storedBytes() > partBytes) {
           weigh(span, writes);
         }
       }
     }
-    if (history.spans.getLast().shrunkBytes >= Math.max(LEAST_CUT_BYTES, partBytes / 2)) {
-      history.requestCheckpoint();
-    }
-  }
-
-  private long storedBytes() {
-    return history.shards().stream()
-        .filter(past -> past.shard != CommitLog.SHARD)
-        .mapToLong(past -> context.host().storedBytes(past.shard))
-        .sum();
   }
 
   private void weigh(Span span, FirstWrites writes) {

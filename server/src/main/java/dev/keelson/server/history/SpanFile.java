@@ -49,21 +49,24 @@ final class SpanFile {
     // A table with a shard's copy has more than this history.
     TableValues table = isOwn && followedAfter.isEmpty() ? storedValues : new TableValues();
     Checkpoint.Contents applied = visitor -> forEachApplied(versions, visitor);
-    List<HistoryFile.Image> files = List.of();
-    if (generation.pages() > 0) {
-      HistoryFile.Image file = HistoryFileWriter.write(store, name, applied, table);
-      if (file == null && favoured) {
-        onReserve = true;
-        store.favour(name);
-        file = HistoryFileWriter.write(store, name, applied, table);
-      }
-      if (file == null) {
-        return null;
-      }
-      files = List.of(file);
+    if (generation.pages() == 0) {
+      written = List.of();
+    } else if (!tryToWrite(applied, table) && favoured) {
+      // The checkpoint discards the log, and a hole costs all the history before it.
+      onReserve = true;
+      store.insistOn(
+          () -> {
+            store.favour(name);
+            return tryToWrite(applied, table);
+          });
     }
-    written = files;
-    return image.with(files);
+    return written instanceof List<HistoryFile.Image> files ? image.with(files) : null;
+  }
+
+  private boolean tryToWrite(Checkpoint.Contents versions, TableValues table) {
+    HistoryFile.Image file = HistoryFileWriter.write(store, name, versions, table);
+    written = file == null ? null : List.of(file);
+    return file != null;
   }
 
   /** The checkpoint is stored. The span is among these, unless it was dropped meanwhile. */

@@ -3,6 +3,7 @@ package dev.keelson.server.host;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -91,6 +92,14 @@ public interface HistoryStore {
 
   /** Lets this one file be written from the reserve, where others are refused. */
   default void favour(long file) {}
+
+  /**
+   * Repeats a write that returns false for as long as the disk shows room for it, as under a quota,
+   * within reason. Old history gives way if that lasts. Waits, on any thread.
+   */
+  default void insistOn(BooleanSupplier write) {
+    var _ = write.getAsBoolean();
+  }
 
   /**
    * Fills the array, or returns false if those bytes are lost. Waits, on any thread.

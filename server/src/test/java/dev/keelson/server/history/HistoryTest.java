@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -342,6 +343,76 @@ class HistoryTest {
     assertThat(horizon).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {40 << 20, 1L << 40})
+  void roomThatRunsOutLongBeforeTheShareCostsAQuarterOfTheHistoryAtMost(long spareBytes) {
+    for (int i = 0; i < 40; i++) {
+      disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, spareBytes - history.fileBytes());
+      write(ID + i % 2, 1_000_000);
+      checkpoint();
+      collect();
+    }
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
+    collect();
+    assertThat(history.at(0, 1)).isNull();
+    assertReadsAsItWas(10);
+    assertThat(history.spans).hasSizeLessThan(10);
+  }
+
+  @Test
+  void oneCheckpointTakesNoMoreThanAPartOfTheRoom() {
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, 16 << 20);
+    write(ID, 1 << 20);
+    collect();
+    assertThat(history.needsCheckpoint()).isFalse();
+    write(ID, 4 << 20);
+    collect();
+    assertThat(history.needsCheckpoint()).isTrue();
+  }
+
+  @Test
+  void aDiskThatIsFullWithoutTheHistoryGivesUpOnlyWhatTheNodeNeedsToWork() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(30);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -ROOMY);
+    host.space = DiskSpace.CRAMMED.withReserve(0, 40_000);
+    collect();
+    assertThat(history.at(0, 1)).isNull();
+    assertReadsAsItWas(60);
+  }
+
+  @Test
+  void aFileThatAFullDiskRefusedIsWrittenOnceThereIsRoom() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    disk.hasReserve = false;
+    collectNow();
+    write(ID, 1);
+    write(ID, 2);
+    checkpoint();
+    collectNow();
+    assertThat(history.needsCheckpoint()).isFalse();
+
+    host.space = DiskSpace.ENOUGH;
+    disk.refusesWrites = false;
+    collectNow();
+    assertThat(history.needsCheckpoint()).isTrue();
+    checkpoint();
+    restart();
+    assertReadsAsItWas(1);
+  }
+
+  @Test
+  void aCheckpointInsistsOnItsFileWhileTheDiskShowsRoom() {
+    writeGenerations(1);
+    disk.passingRefusals = 5;
+    write(ID, 1);
+    write(ID, 2);
+    checkpoint();
+    restart();
+    LongStream.rangeClosed(1, number).forEach(this::assertReadsAsItWas);
+  }
+
   @Test
   void historyThatHasOutgrownItsRoomWaitsForTheHorizon() {
     disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
@@ -649,6 +720,9 @@ class HistoryTest {
       assertAnyBatch(random);
       checkpoint();
       collect();
+      while (history.spans.size() > 2) { // Only a long span has its files merged.
+        history.spans.getFirst().absorb(history.spans.remove(1));
+      }
       tidy();
       if (random.nextInt(10) == 0) {
         restart();
@@ -871,6 +945,7 @@ class HistoryTest {
     Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
     boolean refusesWrites;
     boolean hasReserve = true;
+    int passingRefusals;
     int reads;
     int garbledRead;
     long favoured;
@@ -910,13 +985,19 @@ class HistoryTest {
 
     @Override
     public boolean write(long file, Consumer<Sink> contents) {
-      boolean fits = !refusesWrites || (hasReserve && file == favoured);
+      boolean fits = passingRefusals == 0 && (!refusesWrites || (hasReserve && file == favoured));
+      passingRefusals = Math.max(0, passingRefusals - 1);
       if (fits) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         contents.accept(bytes::write);
         files.put(file, bytes.toByteArray());
       }
       return fits;
+    }
+
+    @Override
+    public void insistOn(BooleanSupplier write) {
+      while (!write.getAsBoolean() && !refusesWrites) {}
     }
 
     @Override

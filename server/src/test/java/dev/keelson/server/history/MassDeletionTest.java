@@ -143,6 +143,24 @@ class MassDeletionTest {
     assertThat(retention.wish(deletion).horizon()).isEqualTo(deletion);
   }
 
+  @Test
+  void deletionsThatMakeTheRoomTakeNoLaterCommitWhileTheStoreClearsThem() throws Exception {
+    load(256 << 10);
+    delete(0, COMMITS / 4);
+    long deletion = number;
+    settle();
+    commitSmallChanges();
+    settle();
+
+    disk.setShare(SHARE_BYTES, -SHARE_BYTES / 8);
+    for (int ticks = 0; ticks < 100; ticks++) {
+      host.now += TICK_MICROS;
+      retention.collect(pins(), true);
+      horizon = Math.max(horizon, retention.noRoomBefore());
+    }
+    assertThat(horizon).isEqualTo(deletion);
+  }
+
   private void assertKeepsHalfItsShare(long lastDeletion) {
     assertThat(horizon).isLessThan(lastDeletion - COMMITS / 2);
     assertThat(history.fileBytes() + disk.history().budget().snapshotBytes())

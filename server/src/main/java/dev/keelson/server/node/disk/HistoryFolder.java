@@ -16,6 +16,7 @@ import dev.keelson.server.node.disk.store.Table;
 import dev.keelson.server.node.disk.store.Tables;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,8 +33,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +56,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   private static final int OVERDRAFT_SHARE = 200;
   private static final long MAX_OVERDRAFT_BYTES = 64 << 20;
+
+  /** While a disk that shows room refuses writes, the oldest history gives way this often. */
+  private static final long REFUSAL_NANOS = 15_000_000_000L;
+
+  /** By then all of it has, and a checkpoint goes on without its file. */
+  private static final long INSISTING_NANOS = 8 * REFUSAL_NANOS;
 
   private final Path folder;
   private final ObjectStore store;
@@ -78,6 +87,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   private final Set<Long> favoured = ConcurrentHashMap.newKeySet();
   private volatile boolean isClearable = true;
+
+  /** Why the file system last had no room for a file. */
+  private volatile @Nullable IOException refusal;
+
+  /** When no write last waited for room, or the history last gave way. */
+  private volatile long unrefusedNanos = System.nanoTime();
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -167,9 +182,32 @@ final class HistoryFolder implements HistoryStore, Closeable {
       }
     } catch (IOException e) {
       if (FullDisk.isCauseOf(e)) {
+        refusal = e;
         return false;
       }
       throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void insistOn(BooleanSupplier write) {
+    long start = System.nanoTime();
+    try {
+      FullDisk.outlast(
+          "the history",
+          () -> {
+            if (!write.getAsBoolean()
+                && mostBytes == Long.MAX_VALUE
+                && System.nanoTime() - start < INSISTING_NANOS
+                && refusal instanceof IOException noRoom) {
+              throw noRoom;
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+      throw new UncheckedIOException(new InterruptedIOException());
     }
   }
 
@@ -263,6 +301,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
         }
       }
       files.remove(unwanted.remove());
+      unrefusedNanos = System.nanoTime();
     }
   }
 
@@ -284,14 +323,20 @@ final class HistoryFolder implements HistoryStore, Closeable {
             ? Math.min(
                 mostBytes, bytes() + Math.min(MAX_OVERDRAFT_BYTES, totalBytes / OVERDRAFT_SHARE))
             : Long.MAX_VALUE;
+    long spareBytes =
+        space.roomBytes()
+            - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE;
+    if (FullDisk.waitingWrites() == 0) {
+      unrefusedNanos = System.nanoTime();
+    } else if (System.nanoTime() - unrefusedNanos > REFUSAL_NANOS) {
+      spareBytes = Math.min(spareBytes, -1);
+    }
     budget =
         new Budget(
             limits.keepMillis(),
             totalBytes / 100 * limits.diskPercent(),
             0,
-            writtenBefore
-                + space.roomBytes()
-                - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE,
+            writtenBefore + spareBytes,
             takenBytes);
   }
 

@@ -2,9 +2,11 @@ package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.Space;
@@ -12,6 +14,7 @@ import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryFolderTest {
   private static final int MIB = 1 << 20;
@@ -92,6 +97,29 @@ class HistoryFolderTest {
       Files.move(away, file);
       assertThat(disk.history().read(1, 0, new byte[9])).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "-1, 1"})
+  @EnabledOnOs(OS.LINUX)
+  void aRefusalIsWaitedOutUnlessTheDiskIsKnownToBeShort(
+      long roomBytes, int expectedTries, @TempDir Path folder) throws IOException {
+    IOException noRoom = catchIOException(() -> Files.write(Path.of("/dev/full"), new byte[1]));
+    int[] tries = {0};
+    try (StoreOnDisk disk = new StoreOnDisk(folder)) {
+      disk.setShare(100 * MIB, roomBytes);
+      HistoryStore history = disk.history();
+      history.insistOn(
+          () ->
+              history.write(
+                  1,
+                  _ -> {
+                    if (++tries[0] < 4) {
+                      throw new UncheckedIOException(noRoom);
+                    }
+                  }));
+    }
+    assertThat(tries[0]).isEqualTo(expectedTries);
   }
 
   @Test

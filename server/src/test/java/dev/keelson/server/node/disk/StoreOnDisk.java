@@ -58,8 +58,12 @@ public final class StoreOnDisk implements Closeable {
 
   /** Gives the history this share of a disk with room to spare. */
   public void setShare(long bytes) {
+    setShare(bytes, 1L << 40);
+  }
+
+  public void setShare(long bytes, long roomBytes) {
     long totalBytes = bytes * 100 / HistoryLimits.DEFAULT.diskPercent();
-    history.adjust(new Space(0, 1L << 40, 1L << 40), totalBytes, 0, 0);
+    history.adjust(new Space(0, 0, roomBytes), totalBytes, history.writtenBytes(), 0);
   }
 
   public byte[] state() {
