@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import java.io.File;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.Random;
@@ -224,6 +225,26 @@ class ArchitectureTest {
         .accessTargetWhere(
             DescribedPredicate.describe(
                 "a call that hides errors, in place of FileFacts", ArchitectureTest::hidesErrors))
+        .check(PRODUCT);
+  }
+
+  /** These wait for a file descriptor, or throw an error that may pass. */
+  @Test
+  void aNodeOpensItsFilesInOnePlace() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keelson.server.node.disk..")
+        .and()
+        .haveNameNotMatching(".*\\.(DurableFiles|DiskReads)")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "a call that opens a file, in place of DurableFiles",
+                access ->
+                    (access.getTargetOwner().isEquivalentTo(FileChannel.class)
+                            && access.getName().equals("open"))
+                        || (access.getTargetOwner().isEquivalentTo(Files.class)
+                            && access.getName().matches("write|createFile|list|new.*"))))
         .check(PRODUCT);
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -39,16 +40,16 @@ final class RevokedNodesFile {
     this.entry = Pattern.compile(this.authority + ": (node-\\d+) names (node-\\d+)\\.");
   }
 
-  /** One that another user's program has made may be closed to this one. */
-  List<Accusation> read() {
+  /** One that another user's program has made may be closed to this one. Other errors may pass. */
+  List<Accusation> read() throws IOException {
     Path file = folder.resolve(NAME);
     try {
       return entry
-          .matcher(FileFacts.exists(file) ? Files.readString(file, ISO_8859_1) : "")
+          .matcher(FileFacts.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "")
           .results()
           .map(found -> new Accusation(found.group(1), found.group(2)))
           .toList();
-    } catch (IOException e) {
+    } catch (AccessDeniedException e) {
       LOG.log(Level.WARNING, "Cannot read which nodes have been revoked: " + e);
       return List.of();
     }

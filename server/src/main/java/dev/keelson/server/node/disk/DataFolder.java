@@ -271,7 +271,7 @@ final class DataFolder implements Closeable {
       checkMarker();
       return;
     }
-    Files.write(draft, marker(database, version));
+    DurableFiles.write(draft, marker(database, version));
     DurableFiles.syncFolderOf(draft);
     emptyOut(log());
     emptyOut(store());
@@ -282,7 +282,7 @@ final class DataFolder implements Closeable {
   }
 
   private void takeLock() throws IOException {
-    lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    lock = DurableFiles.open(path.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       throw inUse();
     }
@@ -291,7 +291,7 @@ final class DataFolder implements Closeable {
   /** Keeps nodes out without writing, for the disk may be full or mounted read-only. */
   private void shareLock() throws IOException {
     if (FileFacts.exists(path.resolve("lock"))) { // A running node has made it.
-      lock = FileChannel.open(path.resolve("lock"), READ);
+      lock = DurableFiles.open(path.resolve("lock"), READ);
       if (lock.tryLock(0, Long.MAX_VALUE, true) == null) {
         throw inUse();
       }

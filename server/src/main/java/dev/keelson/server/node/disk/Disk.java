@@ -13,6 +13,7 @@ import dev.keelson.server.node.disk.io.Device;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DiskReserve;
 import dev.keelson.server.node.disk.io.FullDisk;
+import dev.keelson.server.node.disk.io.PassingErrors;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.io.Worker;
@@ -129,7 +130,7 @@ public final class Disk implements Closeable {
     capacityFile = new CapacityFile(store.reads(), folder.path(), totalBytes());
     lostCapacity = new LostCapacity(capacityFile.saved());
     peersFile = new PeersFile(folder.path(), settings.node());
-    space = review();
+    space = measured(this::review);
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
     scrubbing = new Worker("keelson-scrub", new Scrubber(store)::run, halt);
@@ -280,7 +281,7 @@ public final class Disk implements Closeable {
 
   /** Keeps the folder from being opened again, for this reason. It waits. */
   public void quarantine(String why) throws IOException {
-    folder.quarantine(why);
+    PassingErrors.insistOn("mark the data folder", () -> folder.quarantine(why));
   }
 
   /** Says whether some commits are on no other node, as is assumed until then. */
@@ -357,18 +358,26 @@ public final class Disk implements Closeable {
       log.discardBefore(job.cut().get());
       checkpoints.incrementAndGet();
       checkpointNanos.addAndGet(System.nanoTime() - start);
-      space = review(); // The logic stops counting these bytes once it hears.
+      space = measured(this::review); // The logic stops counting these bytes once it hears.
       job.done().accept(store.snapshot());
     }
   }
 
   private void merge() throws IOException, InterruptedException {
     while (true) {
-      if (!store.tryToMerge(
-          () -> measureSpace().forMerging(reserve.bytes(), totalBytes(), verdict.isFull()))) {
+      if (!store.tryToMerge(() -> measured(this::spaceForMerging))) {
         store.awaitChange();
       }
     }
+  }
+
+  private Space spaceForMerging() throws IOException {
+    return measureSpace().forMerging(reserve.bytes(), totalBytes(), verdict.isFull());
+  }
+
+  /** While a measurement fails, the last verdict stands. */
+  private static <T> T measured(PassingErrors.Call<T> measurement) throws IOException {
+    return PassingErrors.outlast("measure the disk", measurement);
   }
 
   private Space measureSpace() throws IOException {
@@ -452,10 +461,10 @@ public final class Disk implements Closeable {
     long awaited = store.awaitedBytes();
     if (FullDisk.waitingWrites() > 0
         || (awaited > 0 && awaited <= now.freeBytes() + reserve.bytes())) {
-      reserve.giveWay(Space.leftByOthers(folder.path(), device));
+      reserve.giveWay(measured(() -> Space.leftByOthers(folder.path(), device)));
       store.wakeMerging();
     } else {
-      long totalBytes = totalBytes();
+      long totalBytes = measured(this::totalBytes);
       long belowLimit = settings.limitBytes() - (now.usedBytes() - reserve.bytes());
       long largest = store.largestTableBytes();
       reserve.keep(
@@ -472,10 +481,10 @@ public final class Disk implements Closeable {
   private void watch() throws IOException, InterruptedException {
     for (boolean wasFull = false; ; Thread.sleep(WATCH_PERIOD)) {
       history.sweep();
-      Space now = review();
+      Space now = measured(this::review);
       space = now;
       adjustReserveFile(now);
-      capacityFile.save(peaks(), totalBytes());
+      capacityFile.save(peaks(), measured(this::totalBytes));
       boolean full = space().isFull();
       if (full && !wasFull) {
         LOG.warn(
@@ -488,7 +497,7 @@ public final class Disk implements Closeable {
       }
       wasFull = full;
       storeGauges = store.gauges();
-      keepsDamagedFiles = new DamagedFiles(settings).areKept();
+      keepsDamagedFiles = measured(new DamagedFiles(settings)::areKept);
       if (joinedDatabase != 0) {
         FullDisk.outlast("the folder's marker", () -> folder.belongTo(joinedDatabase));
         if (!peers.isEmpty()) {

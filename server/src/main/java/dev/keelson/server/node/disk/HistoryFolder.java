@@ -349,7 +349,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     ByteBuffer buffer =
         buffers.poll() instanceof ByteBuffer spare ? spare : DirectIo.buffer(BUFFER_BYTES);
     IoRateLimiter rateLimiter = new IoRateLimiter(HASTE);
-    try (FileChannel channel = DirectIo.open(Files.createFile(path))) {
+    try (FileChannel channel = DirectIo.open(DurableFiles.create(path))) {
       contents.accept(
           (bytes, offset, length) -> {
             for (int done = 0, part; done < length; done += part) {

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.PassingErrors;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -39,9 +41,11 @@ public final class VoterNoteFile {
     return new VoterNoteFile(settings.toAbsolutePath().resolveSibling("node-" + node + ".voters"));
   }
 
+  /** Only a missing file says that there is no note. A node does not start without knowing. */
   public VoterNote read() {
     try {
-      Matcher line = LINE.matcher(Files.readString(path).strip());
+      byte[] bytes = PassingErrors.outlast("read " + path, () -> Files.readAllBytes(path));
+      Matcher line = LINE.matcher(new String(bytes, UTF_8).strip());
       if (!line.matches()) {
         throw new IOException("it is damaged");
       }
@@ -50,9 +54,11 @@ public final class VoterNoteFile {
     } catch (NoSuchFileException e) {
       return VoterNote.NONE;
     } catch (IOException e) {
-      LOG.warn(
-          "Cannot read {}, so an outdated data folder may go unnoticed: {}", path, e.toString());
-      return VoterNote.NONE;
+      throw new UncheckedIOException(
+          new IOException(
+              "Cannot read %s (%s). If the data folder is no old copy, you can delete that file"
+                  .formatted(path, e),
+              e));
     }
   }
 
@@ -74,7 +80,8 @@ public final class VoterNoteFile {
         "database %016x has changed its voters %s times\n"
             .formatted(note.identity(), note.changes());
     try {
-      DurableFiles.replace(path, line.getBytes(UTF_8));
+      PassingErrors.insistOn(
+          "write " + path, () -> DurableFiles.replace(path, line.getBytes(UTF_8)));
     } catch (IOException e) {
       LOG.warn(
           "Cannot write {}, so an outdated data folder may go unnoticed: {}", path, e.toString());

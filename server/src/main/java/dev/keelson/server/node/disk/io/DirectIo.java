@@ -27,12 +27,12 @@ public final class DirectIo {
     try {
       // Direct writes must be whole blocks of the file system too, and ZFS's are 128 KiB.
       if (BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
-        return FileChannel.open(file, READ, WRITE, direct());
+        return DurableFiles.open(file, READ, WRITE, direct());
       }
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
       // The file system refuses that, or is unknown, as in a chroot that is no mount point.
     }
-    return FileChannel.open(file, READ, WRITE);
+    return DurableFiles.open(file, READ, WRITE);
   }
 
   /** O_DIRECT, which only a module that a JDK may lack has a name for. */

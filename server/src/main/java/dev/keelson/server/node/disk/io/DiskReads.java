@@ -153,18 +153,13 @@ public final class DiskReads {
 
   /** Reads a whole file for a start, and waits for errors to pass. */
   public byte[] readAll(Path file) throws IOException {
-    return readAtMost(file, 0, Integer.MAX_VALUE);
-  }
-
-  /** The same for a part of the file. */
-  public byte[] readAtMost(Path file, long offset, int length) throws IOException {
     return outlast(
         () -> {
           try (FileChannel channel = open(file)) {
-            byte[] bytes = new byte[Math.clamp(channel.size() - offset, 0, length)];
+            byte[] bytes = new byte[Math.clamp(channel.size(), 0, Integer.MAX_VALUE)];
             for (int done = 0, read; done < bytes.length; done += read) {
               int part = Math.min(READ_BYTES, bytes.length - done);
-              read = read(file, channel, ByteBuffer.wrap(bytes, done, part), offset + done);
+              read = read(file, channel, ByteBuffer.wrap(bytes, done, part), done);
               if (read < 0) {
                 return Arrays.copyOf(bytes, done);
               }

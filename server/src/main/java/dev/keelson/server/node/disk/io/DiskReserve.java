@@ -79,7 +79,7 @@ public final class DiskReserve {
     if (bytes > wantedBytes) {
       shrinkTo(wantedBytes);
     } else if (growth > 0) {
-      try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
+      try (FileChannel channel = DurableFiles.open(file, CREATE, APPEND)) {
         bytes = channel.size() + channel.write(ByteBuffer.allocate((int) growth));
       } catch (IOException e) {
         if (!FullDisk.isCauseOf(e)) {
@@ -109,7 +109,7 @@ public final class DiskReserve {
   }
 
   private void shrinkTo(long size) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+    try (FileChannel channel = DurableFiles.open(file, CREATE, WRITE)) {
       bytes = channel.truncate(size).size();
     } catch (IOException e) {
       if (!FullDisk.isCauseOf(e)) {

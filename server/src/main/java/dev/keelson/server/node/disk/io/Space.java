@@ -2,8 +2,10 @@ package dev.keelson.server.node.disk.io;
 
 import dev.keelson.server.host.DiskSpace;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -186,8 +188,14 @@ public record Space(
           }
 
           @Override
-          public FileVisitResult visitFileFailed(Path file, IOException deletedMeanwhile) {
-            return FileVisitResult.CONTINUE;
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            // It was deleted meanwhile, or is another user's, as lost+found is.
+            if (failure instanceof NoSuchFileException
+                || failure instanceof AccessDeniedException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
           }
         };
     Files.walkFileTree(folder, sum);

@@ -20,7 +20,10 @@ import java.nio.file.FileSystemException;
  */
 enum SystemError {
   EIO(5, 5),
+  ENFILE(23, 23),
+  EMFILE(24, 24),
   ENOSPC(28, 28),
+  EROFS(30, 30),
   EDQUOT(122, 69),
   EINVAL(22, 22),
   ENOTSUP(95, 45);

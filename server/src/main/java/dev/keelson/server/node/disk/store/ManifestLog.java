@@ -160,7 +160,7 @@ final class ManifestLog {
   /** Writes the state for the checkpoint with this sequence. Commits may go on meanwhile. */
   void writeImage(long sequence, byte[] image) throws IOException {
     Path file = imageFile(sequence);
-    DurableFiles.sync(Files.write(file, VersionedFile.encode(IMAGE_VERSION, image)));
+    DurableFiles.sync(DurableFiles.write(file, VersionedFile.encode(IMAGE_VERSION, image)));
     DurableFiles.syncFolderOf(file);
   }
 
@@ -225,7 +225,7 @@ final class ManifestLog {
   private Written write(Written before, Stream<ManifestEdit> edits) throws IOException {
     long end = before.bytes;
     long entries = before.entries;
-    try (FileChannel file = FileChannel.open(manifestFile(before.manifest), CREATE, WRITE)) {
+    try (FileChannel file = DurableFiles.open(manifestFile(before.manifest), CREATE, WRITE)) {
       for (Iterator<ManifestEdit> each = edits.iterator(); each.hasNext(); ) {
         ManifestEdit edit = each.next();
         entries += sizeOf(edit);
@@ -262,7 +262,7 @@ final class ManifestLog {
     CheckpointRecord next =
         new CheckpointRecord(sequence, cut, written.manifest, written.bytes, image, snapshots);
     byte[] bytes = encode(next);
-    Path draft = Files.write(DurableFiles.draftOf(recordIn(folder)), bytes);
+    Path draft = DurableFiles.write(DurableFiles.draftOf(recordIn(folder)), bytes);
     DurableFiles.sync(draft);
     Files.move(draft, recordIn(folder), ATOMIC_MOVE);
     // The record may be in force from here on, so no other commit may take this one's place.

@@ -58,7 +58,7 @@ final class TableWriter {
       throws IOException {
     Path path = tables.prepare(number);
     boolean keep = false;
-    try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+    try (FileChannel file = DurableFiles.open(path, CREATE, WRITE)) {
       Draft draft = new Draft(number, file, rateLimiter);
       T result = filling.fill(draft);
       long bytes = draft.finish();

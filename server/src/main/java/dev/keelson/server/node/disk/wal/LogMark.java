@@ -30,7 +30,7 @@ final class LogMark implements Closeable {
 
   /** Durably marks the end of a recovered log. */
   LogMark(Path folder, LogPosition end) throws IOException {
-    channel = FileChannel.open(fileIn(folder), CREATE, WRITE);
+    channel = DurableFiles.open(fileIn(folder), CREATE, WRITE);
     try {
       write(end);
       sync();

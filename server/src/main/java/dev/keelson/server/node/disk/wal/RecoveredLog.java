@@ -1,5 +1,7 @@
 package dev.keelson.server.node.disk.wal;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.keelson.protocol.FileFacts;
 import dev.keelson.server.node.disk.io.DirectIo;
 import dev.keelson.server.node.disk.io.DiskReads;
@@ -9,9 +11,11 @@ import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -31,10 +35,18 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   private final LogPosition cut;
   private LogPosition end;
 
+  /** The end's segment as it was checked, from the block in which its last batch begins. */
+  private byte[] lastBlocks = new byte[0];
+
+  private boolean isMarked;
+
   /** Checks all of the log, and makes it durable in case only the process had crashed. */
   public RecoveredLog(DiskReads reads, Path folder, LogPosition cut) throws IOException {
     this(reads, cut);
     checkAll(folder);
+    if (!isMarked) {
+      writeLastBatchAgain();
+    }
     DurableFiles.sync(unfilled().getFirst().file());
     DurableFiles.sync(folder);
   }
@@ -71,6 +83,16 @@ public final class RecoveredLog implements Iterable<WalRecord> {
           Segment.fileOf(folder, mark.segment()),
           "the log was durable up to its byte " + mark.offset() + ", and now ends before that");
     }
+    isMarked = end.batch() == mark.batch();
+  }
+
+  /** After a failed sync the kernel may keep a batch in its cache, and call it stored. */
+  private void writeLastBatchAgain() throws IOException {
+    try (FileChannel file = DurableFiles.open(unfilled().getFirst().file(), WRITE)) {
+      for (ByteBuffer bytes = ByteBuffer.wrap(lastBlocks); bytes.hasRemaining(); ) {
+        file.write(bytes, end.offset() - bytes.remaining());
+      }
+    }
   }
 
   LogPosition cut() {
@@ -82,9 +104,9 @@ public final class RecoveredLog implements Iterable<WalRecord> {
   }
 
   /** What lies before the log's end in its last block, which the next batch writes again. */
-  byte[] tail() throws IOException {
+  byte[] tail() {
     int length = end.offset() % DirectIo.BLOCK_BYTES;
-    return reads.readAtMost(unfilled().getFirst().file(), end.offset() - length, length);
+    return Arrays.copyOfRange(lastBlocks, lastBlocks.length - length, lastBlocks.length);
   }
 
   /** The segment in which the log ends, and those made ready after it. */
@@ -127,12 +149,18 @@ public final class RecoveredLog implements Iterable<WalRecord> {
     if (at.offset() > contents.limit()) {
       throw UnusableFolderException.damaged(file, "it has been cut short");
     }
+    int lastStart = at.offset();
     for (ByteBuffer payload; (payload = segment.payloadAt(contents, at)) != null; ) {
+      lastStart = at.offset();
       if (Segment.batchNumberAt(contents, at) != at.batch()) {
         throw UnusableFolderException.damaged(file, "batch " + at.batch() + " before it is lost");
       }
       at = at.afterBatchOf(payload.limit());
       end = at;
+    }
+    if (end.segment() == number) {
+      lastBlocks =
+          Arrays.copyOfRange(contents.array(), lastStart & -DirectIo.BLOCK_BYTES, end.offset());
     }
     if (segment.hasBatchBeyond(contents, at)) {
       throw UnusableFolderException.damaged(file, "the batch at byte " + at.offset() + " is bad");

@@ -80,7 +80,7 @@ final class SegmentSupply {
       Path file = Segment.fileOf(folder, firstKept);
       // One that a large batch has overrun would hold that room until it is reused.
       if (spares.size() < maxSpares) {
-        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        try (FileChannel channel = DurableFiles.open(file, WRITE)) {
           channel.truncate(segmentBytes);
         }
         spares.add(file);
@@ -95,7 +95,7 @@ final class SegmentSupply {
       throws IOException {
     Path draft = spare == null ? Segment.fileOf(folder, 0) : spare;
     Segment segment = new Segment(Segment.fileOf(folder, number), number, SALTS.nextLong() | 1);
-    try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE)) {
+    try (FileChannel channel = DurableFiles.open(draft, CREATE, WRITE)) {
       channel.truncate(segmentBytes);
       for (long size; (size = channel.size()) < segmentBytes; ) {
         channel.write(ByteBuffer.allocate((int) Math.min(FILL_BYTES, segmentBytes - size)), size);

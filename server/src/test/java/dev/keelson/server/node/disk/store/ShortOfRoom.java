@@ -1,36 +1,15 @@
 package dev.keelson.server.node.disk.store;
 
+import dev.keelson.server.node.disk.InterceptedFiles;
+import dev.keelson.server.node.disk.InterceptedFiles.Call;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.file.AccessMode;
-import java.nio.file.CopyOption;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.PathMatcher;
-import java.nio.file.WatchService;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.FileAttributeView;
-import java.nio.file.attribute.UserPrincipalLookupService;
-import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The real file system, but that some changes to a folder fail as on a full copy-on-write disk. */
-final class ShortOfRoom extends FileSystemProvider {
+final class ShortOfRoom {
   enum Change {
     DELETE,
     RENAME,
@@ -43,212 +22,25 @@ final class ShortOfRoom extends FileSystemProvider {
   /** Is given the changes so far, and says whether the last one fails. */
   Predicate<List<Change>> refuses = _ -> false;
 
-  private final FileSystemProvider real = FileSystems.getDefault().provider();
-  private final FileSystem fileSystem = new Wrapped();
+  private final InterceptedFiles files = new InterceptedFiles((call, _) -> before(call));
 
   Path wrap(Path path) {
-    return (Path)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {Path.class},
-            (_, method, arguments) -> {
-              Object result = method.invoke(path, arguments);
-              return result instanceof Path other
-                  ? wrap(other)
-                  : result instanceof FileSystem ? fileSystem : result;
-            });
+    return files.wrap(path);
+  }
+
+  private void before(Call call) throws IOException {
+    switch (call) {
+      case DELETE -> attempt(Change.DELETE);
+      case RENAME -> attempt(Change.RENAME);
+      case SYNC_FOLDER -> attempt(Change.SYNC_FOLDER);
+      case OPEN, LIST, LOOK, MAKE_FOLDER -> {}
+    }
   }
 
   private void attempt(Change change) throws IOException {
     changes.add(change);
     if (refuses.test(changes)) {
       throw new IOException("No space left on device");
-    }
-  }
-
-  private static Path plain(Path path) {
-    return Path.of(path.toString());
-  }
-
-  @Override
-  public void delete(Path path) throws IOException {
-    attempt(Change.DELETE);
-    real.delete(plain(path));
-  }
-
-  @Override
-  public void move(Path from, Path to, CopyOption... options) throws IOException {
-    attempt(Change.RENAME);
-    real.move(plain(from), plain(to), options);
-  }
-
-  @Override
-  public FileChannel newFileChannel(
-      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
-      throws IOException {
-    if (Files.isDirectory(plain(path))) {
-      attempt(Change.SYNC_FOLDER);
-    }
-    return real.newFileChannel(plain(path), options, attributes);
-  }
-
-  @Override
-  public SeekableByteChannel newByteChannel(
-      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
-      throws IOException {
-    return newFileChannel(path, options, attributes);
-  }
-
-  @Override
-  public DirectoryStream<Path> newDirectoryStream(
-      Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
-    List<Path> entries = new ArrayList<>();
-    try (DirectoryStream<Path> listed = real.newDirectoryStream(plain(folder), filter)) {
-      listed.forEach(entry -> entries.add(wrap(entry)));
-    }
-    return new DirectoryStream<>() {
-      @Override
-      public Iterator<Path> iterator() {
-        return entries.iterator();
-      }
-
-      @Override
-      public void close() {}
-    };
-  }
-
-  @Override
-  public void checkAccess(Path path, AccessMode... modes) throws IOException {
-    real.checkAccess(plain(path), modes);
-  }
-
-  @Override
-  public <A extends BasicFileAttributes> A readAttributes(
-      Path path, Class<A> type, LinkOption... options) throws IOException {
-    return real.readAttributes(plain(path), type, options);
-  }
-
-  @Override
-  public Map<String, Object> readAttributes(Path path, String names, LinkOption... options)
-      throws IOException {
-    return real.readAttributes(plain(path), names, options);
-  }
-
-  @Override
-  public String getScheme() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public FileSystem newFileSystem(URI uri, Map<String, ?> settings) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public FileSystem getFileSystem(URI uri) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Path getPath(URI uri) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void createDirectory(Path folder, FileAttribute<?>... attributes) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void copy(Path from, Path to, CopyOption... options) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean isSameFile(Path one, Path other) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean isHidden(Path path) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public FileStore getFileStore(Path path) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public <V extends FileAttributeView> V getFileAttributeView(
-      Path path, Class<V> type, LinkOption... options) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void setAttribute(Path path, String name, Object value, LinkOption... options) {
-    throw new UnsupportedOperationException();
-  }
-
-  private final class Wrapped extends FileSystem {
-    @Override
-    public FileSystemProvider provider() {
-      return ShortOfRoom.this;
-    }
-
-    @Override
-    public Set<String> supportedFileAttributeViews() {
-      return FileSystems.getDefault().supportedFileAttributeViews();
-    }
-
-    @Override
-    public void close() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean isOpen() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public boolean isReadOnly() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public String getSeparator() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Iterable<Path> getRootDirectories() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Iterable<FileStore> getFileStores() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Path getPath(String first, String... more) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public PathMatcher getPathMatcher(String pattern) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public UserPrincipalLookupService getUserPrincipalLookupService() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public WatchService newWatchService() {
-      throw new UnsupportedOperationException();
     }
   }
 }

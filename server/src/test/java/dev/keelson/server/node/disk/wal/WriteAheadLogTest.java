@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.server.node.disk.InterceptedFiles;
 import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.wire.LogSnapshot;
@@ -21,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -63,6 +65,39 @@ class WriteAheadLogTest {
       assertThat(log.backlogBytes()).isZero();
       assertThat(reopen(LogPosition.START)).isEqualTo(written);
     }
+  }
+
+  @Test
+  void onlyCheckedBytesAreWrittenAgain() throws Exception {
+    write(700);
+    log.close();
+    RecoveredLog recovered = new RecoveredLog(new DiskReads(), folder, LogPosition.START);
+    overwrite(1, Segment.FIRST_OFFSET + 100, new byte[50]); // As if a second read went wrong.
+    log = new WriteAheadLog(folder, recovered, LAYOUT, durable::add, failures::add);
+    write(10);
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
+  }
+
+  @Test
+  void aBatchWhoseSyncMayHaveFailedIsWrittenAgainAtAStart() throws Exception {
+    write(700);
+    byte[] markBeforeTheSync = Files.readAllBytes(LogMark.fileIn(folder));
+    write(9000);
+    log.close();
+    Files.write(LogMark.fileIn(folder), markBeforeTheSync);
+    // The cache gives the batch to the first read, and the disk does not have it.
+    AtomicInteger opens = new AtomicInteger();
+    InterceptedFiles forgetful =
+        new InterceptedFiles(
+            (call, path) -> {
+              if (call == InterceptedFiles.Call.OPEN
+                  && path.endsWith(Segment.fileOf(folder, 1))
+                  && opens.incrementAndGet() == 2) {
+                overwrite(1, Segment.FIRST_OFFSET + 1000, new byte[8000]);
+              }
+            });
+    var _ = new RecoveredLog(new DiskReads(), forgetful.wrap(folder), LogPosition.START);
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
   }
 
   @Test
