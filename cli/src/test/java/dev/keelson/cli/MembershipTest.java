@@ -8,14 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.commands.cluster.UnfinishedChange;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +56,34 @@ class MembershipTest {
       Waiting.until(PATIENCE, () -> members(cluster, 1).size() == 1);
       Path ann = Clusters.issue(cluster, "ann", "reader", scratch.resolve("ann"));
       assertThat(ann.resolve(Credentials.REVOKED_FILE)).content().contains("node-2");
+    }
+  }
+
+  @Test
+  void twoNodesThatAreAddedAtOnceNeverShareANumber() throws Exception {
+    try (LocalCluster cluster = Clusters.started(scratch.resolve("a"), small(1).withTls(true));
+        ExecutorService operators = Executors.newCachedThreadPool()) {
+      Map<String, ClusterFolder> folders = new HashMap<>();
+      Map<String, Callable<Run>> commands = new HashMap<>();
+      for (int i = 0; i < 4; i++) {
+        Path copy = Files.createDirectory(scratch.resolve("copy-" + i));
+        Path authority = Files.createDirectory(copy.resolve("authority"));
+        PathUtils.copyDirectory(cluster.folder().path().resolve("authority"), authority);
+        String address = LoopbackPorts.reserve();
+        folders.put(address, new ClusterFolder(copy));
+        commands.put(
+            address,
+            () ->
+                keelson("add-node", address, "--no-wait", "--folder", copy, Clusters.at(cluster)));
+      }
+      var _ = operators.invokeAll(commands.values());
+
+      Map<String, List<Integer>> enrolled = new HashMap<>();
+      members(cluster, 1).forEach(member -> enrolled.put(member.address(), List.of(member.node())));
+      assertThat(enrolled).hasSizeGreaterThan(1);
+      folders.forEach(
+          (address, folder) ->
+              assertThat(folder.nodes()).isEqualTo(enrolled.getOrDefault(address, List.of())));
     }
   }
 

@@ -634,6 +634,11 @@ public sealed interface Request {
     @Tag(32)
     record AddNode(int node, String address, String zone) implements Change {}
 
+    /** Adds a node to either site, unless its number is that of a node at another address. */
+    @Tag(247)
+    @Since(FormatVersion.V0_8)
+    record AddNew(int node, String address, String zone, boolean isMirror) implements Change {}
+
     /** Adds a node to the second site, or changes it as {@link AddNode} does. */
     @Tag(211)
     @Since(FormatVersion.V0_7)

@@ -278,6 +278,11 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.AddMirror(node, address, zone));
   }
 
+  /** See {@link Request.Admin.AddNew}. */
+  public void addNew(int node, String address, String zone, boolean isMirror) {
+    change(new Request.Admin.AddNew(node, address, zone, isMirror));
+  }
+
   /** Makes this node's site the main one. Its nodes get the votes in the seconds after. */
   public void switchOver(int node) {
     change(new Request.Admin.SwitchOver(node));

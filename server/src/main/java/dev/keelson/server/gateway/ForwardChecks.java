@@ -67,6 +67,7 @@ final class ForwardChecks {
       case Request.Claims(ClaimCall.Broken(ObjectSet among))
           when among != null && among.pageCount() > ClaimCall.Broken.MAX_PAGES ->
           limit("Ask about " + ClaimCall.Broken.MAX_PAGES + " pages at a time");
+      case Admin.AddNew add -> check(new Admin.AddNode(add.node(), add.address(), add.zone()));
       case Admin.AddMirror(int node, String address, String zone) ->
           check(new Admin.AddNode(node, address, zone));
       case Admin.AddNode(int node, String address, String zone)

@@ -53,6 +53,20 @@ final class Membership {
     return add(add, ledger.topology()::with);
   }
 
+  /** Two operators may choose a number at once, and the second must not move the first's node. */
+  Reply addNew(Admin.AddNew add) {
+    if (ledger.topology().member(add.node()).orElse(null) instanceof Node member
+        && !member.address().equals(add.address())) {
+      return new Refused(
+          Reason.INVALID,
+          "The number %s has just gone to the node at %s. Run the command again"
+              .formatted(add.node(), member.address()));
+    }
+    return add.isMirror()
+        ? addMirror(new Admin.AddMirror(add.node(), add.address(), add.zone()))
+        : addNode(new Admin.AddNode(add.node(), add.address(), add.zone()));
+  }
+
   Reply addMirror(Admin.AddMirror add) {
     Topology topology = ledger.topology();
     if (!ledger.version().includes(FormatVersion.V0_7)) {

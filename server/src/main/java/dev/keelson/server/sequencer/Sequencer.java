@@ -428,6 +428,7 @@ final class Sequencer {
       case Admin.Grant grant -> AreaRules.grant(speculative, grant);
       case Admin.RestoreAreas(Areas areas) -> AreaRules.restore(speculative, areas);
       case Admin.AddNode add -> placer.membership().addNode(add);
+      case Admin.AddNew add -> placer.membership().addNew(add);
       case Admin.AddMirror add -> placer.membership().addMirror(add);
       case Admin.SwitchOver(int node) -> placer.switchOver().request(node);
       case Admin.SetMaintenance(int node, long millis) ->

@@ -14,6 +14,7 @@ import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.health.Health;
 import java.io.IOException;
@@ -121,30 +122,25 @@ final class MembershipChanges {
             : location.zone();
     String address = already.map(Health.Member::address).orElse(location.address());
     try (AdminClient admin = AdminClient.connect(cluster)) {
-      if (isMirror) {
-        addMirror(admin, node, address, zone, already.isEmpty());
+      if (already.isEmpty() && health.releases().includes(FormatVersion.V0_8)) {
+        admin.addNew(node, address, zone, isMirror);
+      } else if (isMirror) {
+        admin.addMirror(node, address, zone);
       } else {
         admin.addNode(node, address, zone);
       }
+    } catch (KeelsonException e) {
+      // A refused node's folder has a certificate for a number that is free, or another's.
+      if (already.isEmpty() && e.getClass() == KeelsonException.class) {
+        folder.deleteNode(node);
+      }
+      throw e;
     }
     out.printf("Node %d at %s is a member.%n", node, location.address());
     if (already.filter(Health.Member::up).isEmpty()) {
       sayHowToStart(node);
     }
     return node;
-  }
-
-  /** The next run makes another folder, so a refused node's would mislead. */
-  private void addMirror(AdminClient admin, int node, String address, String zone, boolean isNew)
-      throws IOException {
-    try {
-      admin.addMirror(node, address, zone);
-    } catch (KeelsonException e) {
-      if (isNew && e.getClass() == KeelsonException.class) {
-        folder.deleteNode(node);
-      }
-      throw e;
-    }
   }
 
   private int writeFolder(NodeLocation location, Health health) throws IOException {

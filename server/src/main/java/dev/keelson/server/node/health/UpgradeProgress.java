@@ -1,5 +1,6 @@
 package dev.keelson.server.node.health;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import java.util.ArrayList;
@@ -18,6 +19,12 @@ import java.util.TreeMap;
  */
 public record UpgradeProgress(
     String clusterVersion, String oldestClient, String advice, List<NodeStatus.Clients> clients) {
+  /** Whether the cluster uses that version's formats, or later ones. */
+  public boolean includes(FormatVersion version) {
+    return !clusterVersion.isEmpty()
+        && !ReleaseNumber.parse(clusterVersion).isBefore(ReleaseNumber.parse(version.release()));
+  }
+
   static final UpgradeProgress UNKNOWN = new UpgradeProgress("", "", "", List.of());
 
   /** From the newest view, and the own word of each node that answered. */
