@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.Snapshot;
@@ -45,6 +46,49 @@ class BackupBaselinesTest extends BackupModelFixture {
     replaceCluster();
     keelson("restore", again, cluster.at()).succeeds();
     promoteAndCheck();
+  }
+
+  @Test
+  void aBackupOfAnOldCommitHasThoseThatWereNamedLater() throws Exception {
+    long early = change();
+    long wanted = change();
+    long later = change();
+    keep("early", early);
+    keep("wanted", wanted);
+    var _ = db.history().keep("later", later);
+    Path file = scratch.resolve("old");
+    keelson("backup", file, "--at=baseline:wanted", cluster.at()).succeeds();
+
+    replaceCluster();
+    keelson("restore", file, cluster.at()).succeeds();
+    State then = past.get(wanted);
+    present.objects().clear();
+    present.objects().putAll(then.objects());
+    present.roots().clear();
+    present.roots().putAll(then.roots());
+    promoteAndCheck();
+  }
+
+  @Test
+  void onlyABackupThatBeganAtTheNewestCommitIsFinishedAsThePresent() throws Exception {
+    long old = change();
+    long newest = change();
+    Path file = scratch.resolve("resumed");
+    Meter failing =
+        (_, _) -> {
+          throw new CommandException("interrupted");
+        };
+    assertThatThrownBy(
+            () ->
+                Backup.takePart(
+                    cluster.options(), file, Section.Part.WHOLE, old, null, failing, _ -> {}))
+        .hasMessage("interrupted");
+    assertThatThrownBy(() -> Backup.take(cluster.options(), file, null, failing, _ -> {}))
+        .hasMessage("interrupted");
+    change();
+
+    assertThat(keelson("backup", file, cluster.at()).err()).contains("Resuming");
+    assertThat(keelson("backup", "verify", file).succeeds()).contains("at commit " + newest + ",");
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.net.Addresses;
@@ -325,11 +326,12 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  void eachPromotedRestoreOfABackupTakesItsIdsPastTheEarlierOnes() throws IOException {
+  void eachPromotedRestoreOfABackupTakesItsIdsAndNumbersPastTheEarlierOnes() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);
     old.stop();
     List<Long> earlier = List.of();
+    long earlierCommit = 0;
     for (int i = 0; i < 5; i++) {
       Cluster live = restored(old, file);
       try (AdminClient admin = AdminClient.connect(live.options())) {
@@ -339,6 +341,9 @@ class PromotionGapsTest extends RestoreFixture {
               .isGreaterThanOrEqualTo(earlier.get(shard) + Limits.PAGES_SINCE_BACKUP);
         }
         earlier = pages;
+        assertThat(admin.describe().restoredAt())
+            .isGreaterThan(TakeOver.resumeAfter(earlierCommit) + Limits.COMMITS_SINCE_BACKUP);
+        earlierCommit = admin.describe().restoredAt();
       }
       live.stop();
     }

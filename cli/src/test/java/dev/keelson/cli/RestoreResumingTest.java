@@ -20,6 +20,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.TakeOver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +108,41 @@ class RestoreResumingTest {
       fresh.start(1);
       history.undo(edit);
       assertThat(valueOf(db, ids[0])).containsExactly(1);
+    }
+  }
+
+  @Test
+  void nobodyElseChangesAnUnfinishedRestore() throws IOException {
+    Restore restore = Restore.of(List.of(full, changes), SILENT);
+    try (LocalCluster fresh = Clusters.started(scratch, small(1));
+        AdminClient admin = AdminClient.connect(fresh.clientOptions().withRehearsal(true))) {
+      Meter interrupting =
+          (_, _) -> {
+            throw new CommandException("interrupted");
+          };
+      assertThatThrownBy(() -> restore.into(fresh.clientOptions(), interrupting))
+          .hasMessage("interrupted");
+
+      assertThatThrownBy(() -> admin.database().write(tx -> tx.setRoot("trial", ids[0])))
+          .hasMessageContaining("Nothing can be changed");
+      restore.into(fresh.clientOptions(), SILENT);
+      assertThat(admin.database().read(View::roots)).isEmpty();
+    }
+  }
+
+  @Test
+  void theNumbersOfTakeOversAfterTheBackupAreTooOld() throws IOException {
+    long afterTakeOvers = 2;
+    for (int i = 0; i < 16; i++) {
+      afterTakeOvers = TakeOver.resumeAfter(afterTakeOvers) + A_LOST_COMMIT;
+    }
+    long position = afterTakeOvers;
+    try (LocalCluster fresh = Clusters.started(scratch, small(1))) {
+      keelson("restore", "--promote", GONE, full, at(fresh)).succeeds();
+      try (Database db = Database.connect(fresh.clientOptions())) {
+        assertThatThrownBy(() -> db.history().follow(position).next(Duration.ZERO))
+            .isInstanceOf(SnapshotTooOldException.class);
+      }
     }
   }
 

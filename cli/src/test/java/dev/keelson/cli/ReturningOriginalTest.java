@@ -427,7 +427,11 @@ class ReturningOriginalTest extends RestoreFixture {
           .folder()
           .notePromotion(
               new PromotedRestore(
-                  own.identity(), Original.databasesIn(own.source()), own.nextPages(), false));
+                  own.identity(),
+                  Original.databasesIn(own.source()),
+                  own.nextPages(),
+                  own.restoredAt(),
+                  false));
     }
   }
 

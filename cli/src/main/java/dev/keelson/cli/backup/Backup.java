@@ -61,7 +61,7 @@ public final class Backup {
         checkSeesAll(admin);
         Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
-        if (begun != null && backup.continues(begun, ledger)) {
+        if (begun != null && writer.isBegunAtNewest() && backup.continues(begun, ledger)) {
           long commit = begun.header().commitNumber();
           try (Snapshot snapshot = admin.database().history().asOf(commit)) {
             notes.accept("Resuming the interrupted backup of commit " + commit + ".");
@@ -71,7 +71,7 @@ public final class Backup {
           }
         }
         try (Snapshot snapshot = admin.database().snapshot()) {
-          return backup.start(snapshot);
+          return backup.start(snapshot, true);
         }
       }
     }
@@ -122,7 +122,7 @@ public final class Backup {
           notes.accept("Resuming the interrupted backup of commit " + commit + ".");
           return backup.copy(snapshot, begun, ledger);
         }
-        return backup.start(snapshot);
+        return backup.start(snapshot, false);
       }
     }
   }
@@ -150,10 +150,10 @@ public final class Backup {
     return admin.baselines().stream().anyMatch(baseline -> baseline.commit() == commit);
   }
 
-  /** Those that were confirmed before the next commit was made. */
+  /** Those of this commit and of earlier ones, whenever they were named. */
   private List<Section.Baseline> baselinesAt(long commit) {
     return admin.baselines().stream()
-        .filter(kept -> kept.confirmedAt() <= commit)
+        .filter(kept -> kept.confirmed() && kept.commit() <= commit)
         .map(
             kept ->
                 new Section.Baseline(
@@ -170,7 +170,7 @@ public final class Backup {
   /** One that was confirmed after the base's commit may have come too late for some parts. */
   private boolean isInAllOfBase(Reply.Baselines.Entry baseline) {
     return base != null
-        && base.lists(baseline.serial())
+        && base.lists(baseline.serial(), baseline.commit())
         && (base.part().count() == 1 || baseline.confirmedAt() < since);
   }
 
@@ -196,7 +196,7 @@ public final class Backup {
     }
   }
 
-  private Contents start(Snapshot snapshot) throws IOException {
+  private Contents start(Snapshot snapshot, boolean isNewest) throws IOException {
     // After the snapshot, so that it covers every page that the snapshot has objects in.
     Reply.Described ledger = admin.describe();
     if (ledger.restoring() || snapshot.roots().containsKey(Restore.UNFINISHED)) {
@@ -222,7 +222,7 @@ public final class Backup {
             part,
             new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
             ledger.scope().areas());
-    writer.begin(preamble);
+    writer.begin(preamble, isNewest);
     return copy(snapshot, preamble, ledger);
   }
 

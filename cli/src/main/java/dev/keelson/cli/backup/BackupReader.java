@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** Reads a backup file, and throws at the first byte that is not as it was written. */
 public final class BackupReader implements AutoCloseable {
   /** The first so many bytes of a file. */
-  record Prefix(Preamble preamble, Tally tally, long bytes) {}
+  record Prefix(Preamble preamble, Tally tally, long bytes, boolean isBegunAtNewest) {}
 
   private final Path file;
   private final InputStream in;
   private final FrameReader frames;
   private final Meter meter;
   private final Preamble preamble;
+  private final boolean isBegunAtNewest;
   private final Tally tally = new Tally();
   private final BackupIndex index;
   private Section.@Nullable End end;
@@ -38,7 +39,11 @@ public final class BackupReader implements AutoCloseable {
     }
     InputStream in = Files.newInputStream(file);
     try {
-      return new BackupReader(file, in, meter);
+      BackupReader reader = new BackupReader(file, in, meter);
+      if (reader.isBegunAtNewest) {
+        throw reader.damaged("it is unfinished");
+      }
+      return reader;
     } catch (IOException e) {
       in.close();
       throw e;
@@ -64,7 +69,8 @@ public final class BackupReader implements AutoCloseable {
     if (version.remaining() < Integer.BYTES) {
       throw Frame.endsEarly(file, magic.length);
     }
-    int format = version.getInt();
+    int format = version.getInt(0) & ~Section.BEGUN_AT_NEWEST;
+    isBegunAtNewest = format != version.getInt(0);
     if (format < Section.RELEASED_FORMAT || format > Section.FORMAT) {
       throw new IOException(
           "%s has backup format %d, and this version reads formats up to %d"
@@ -108,7 +114,9 @@ public final class BackupReader implements AutoCloseable {
     try {
       BackupReader reader = new BackupReader(file, in, (_, _) -> {});
       while (reader.end == null) {
-        prefix = new Prefix(reader.preamble, reader.tally, reader.frames.offset());
+        prefix =
+            new Prefix(
+                reader.preamble, reader.tally, reader.frames.offset(), reader.isBegunAtNewest);
         reader.next();
       }
     } catch (InterruptedIOException e) {

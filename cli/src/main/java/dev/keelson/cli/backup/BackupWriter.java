@@ -48,6 +48,7 @@ public final class BackupWriter implements AutoCloseable {
   private long batchBytes;
   private @Nullable Preamble preamble;
   private Tally tally = new Tally();
+  private boolean isBegunAtNewest;
   private boolean finished;
 
   /** Starts a full backup in a file that does not exist yet. Nothing is left if it fails. */
@@ -69,7 +70,8 @@ public final class BackupWriter implements AutoCloseable {
             members,
             Section.Part.WHOLE,
             Section.Past.UNKNOWN,
-            Areas.NONE));
+            Areas.NONE),
+        false);
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -102,19 +104,26 @@ public final class BackupWriter implements AutoCloseable {
       channel.truncate(kept.bytes()).position(kept.bytes());
       preamble = kept.preamble();
       tally = kept.tally();
+      isBegunAtNewest = kept.isBegunAtNewest();
     }
     return preamble;
   }
 
+  /** See {@link Section#BEGUN_AT_NEWEST}. */
+  boolean isBegunAtNewest() {
+    return isBegunAtNewest;
+  }
+
   /** Starts from nothing. */
-  void begin(Preamble first) throws IOException {
+  void begin(Preamble first, boolean isAtNewest) throws IOException {
     preamble = first;
+    isBegunAtNewest = isAtNewest;
     tally = new Tally();
     channel.truncate(MAGIC.length).position(0);
     write(ByteBuffer.wrap(MAGIC));
     channel.force(true); // So a longer file is known for a backup after any power cut.
-    int format = first.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT;
-    write(ByteBuffer.allocate(Integer.BYTES).putInt(format).flip());
+    int format = formatOf(first);
+    writeFormat(isAtNewest ? format | Section.BEGUN_AT_NEWEST : format);
     write(Frame.encode(first.header()));
     write(Frame.encode(new Section.Revocations(first.revoked())));
     write(Frame.encode(first.origin()));
@@ -124,6 +133,15 @@ public final class BackupWriter implements AutoCloseable {
     if (format > Section.FORMAT_4) {
       write(Frame.encode(new Section.Access(first.areas())));
     }
+  }
+
+  private static int formatOf(Preamble preamble) {
+    return preamble.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT;
+  }
+
+  private void writeFormat(int format) throws IOException {
+    channel.position(MAGIC.length);
+    write(ByteBuffer.allocate(Integer.BYTES).putInt(format).flip());
   }
 
   /** The commit of the stage that has begun last, or -1. */
@@ -179,6 +197,10 @@ public final class BackupWriter implements AutoCloseable {
     Section.End end = new Section.End(tally.objects(), tally.bytes(), Section.Root.listOf(roots));
     write(Frame.encode(end));
     channel.force(true);
+    if (isBegunAtNewest) {
+      writeFormat(formatOf(Objects.requireNonNull(preamble)));
+      channel.force(true);
+    }
     Files.move(partial, file);
     finished = true;
     PrivateFiles.syncFolderOf(file);

@@ -119,7 +119,7 @@ final class Loading {
     // A step begins only when the one before it is loaded, since it may replace those values.
     for (int end : plan(target.nodes().size())) {
       Workers.run(
-          cluster,
+          () -> AdminClient.connect(cluster).ofEitherKind(),
           target,
           BATCHES_PER_CONNECTION,
           IntStream.range(loaded.nextClearBit(0), end).boxed().toList(),

@@ -19,6 +19,12 @@ public record Preamble(
     return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
   }
 
+  /** Two baselines may have one serial, if the database went back in time between them. */
+  boolean lists(long serial, long commit) {
+    return past.baselines().stream()
+        .anyMatch(baseline -> baseline.serial() == serial && baseline.commit() == commit);
+  }
+
   /**
    * Tells one backup from another. Parts are taken apart from one another, and belong together if
    * they show the same commit of the same history.

@@ -1,6 +1,7 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.PromotedRestore;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restore {
   public static final String UNFINISHED = ReservedRoots.UNFINISHED_RESTORE;
-
-  /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
-  private static final int LEAP_DIVISOR = 16;
-
-  private static final long LEAP_RANGE = 1L << 39;
 
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -129,8 +126,8 @@ public final class Restore {
                 RestoreMark.in(transaction, chain).storeIn(transaction);
               }
             });
-        leap(admin);
-        List<Integer> partsToLoad = load(admin, cluster.withRehearsal(true), meter, notes);
+        leap(admin, foldersOf(original, cluster));
+        List<Integer> partsToLoad = load(admin, cluster, meter, notes);
         if (!partsToLoad.isEmpty()) {
           noteMissingBaselines(database, notes);
           return new Result(partsToLoad, true);
@@ -220,27 +217,32 @@ public final class Restore {
   }
 
   /**
-   * Moves the commit numbers past the original's before any object gets one as its version. A
-   * number that somebody kept from the original is then older than the history. The random part
-   * keeps two restores of one backup apart.
+   * Moves the commit numbers past those of the original and of the promoted restores that the
+   * folders note, before any object gets one as its version. A number that somebody kept from them
+   * is then older than the history.
    */
-  private void leap(AdminClient admin) {
-    long highest = highestLeap();
-    long lowest = lowestLeap();
-    if (admin.database().read(View::commitNumber) < lowest) {
-      admin.skipTo(lowest + new SecureRandom().nextLong((highest - lowest) / LEAP_DIVISOR + 1));
+  private void leap(AdminClient admin, List<ClusterFolder> folders) throws IOException {
+    if (!hasLeapt(admin.database().read(View::commitNumber))) {
+      long known = contents().header().commitNumber();
+      for (ClusterFolder folder : folders) {
+        for (PromotedRestore earlier : folder.promotions()) {
+          known = Math.max(known, earlier.restoredAt());
+        }
+      }
+      admin.skipTo(Leap.past(known, new SecureRandom()));
     }
   }
 
-  private long lowestLeap() {
-    return Math.min(
-        contents().header().commitNumber() + Limits.COMMITS_SINCE_BACKUP, highestLeap());
+  private boolean hasLeapt(long commitNumber) {
+    return commitNumber >= Leap.leastPast(contents().header().commitNumber());
   }
 
-  /** A take-over may have moved the original past the first such range. */
-  private long highestLeap() {
-    long ranges = contents().header().commitNumber() / LEAP_RANGE + 1;
-    return Math.min(ranges * LEAP_RANGE, Limits.HIGHEST_SKIPPED_COMMIT);
+  private static List<ClusterFolder> foldersOf(
+      @Nullable ClusterFolder original, ClientOptions cluster) {
+    return Stream.concat(
+            Stream.ofNullable(original),
+            Stream.ofNullable(cluster.credentials()).map(ClusterFolder::around))
+        .toList();
   }
 
   /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */
@@ -279,7 +281,7 @@ public final class Restore {
   private boolean isLoaded(View view, Reply.Described target) {
     return Original.isSameBackup(target.source(), contents().preamble())
         && (target.restoring()
-            ? view.commitNumber() >= lowestLeap() && !RestoreMark.isIn(view)
+            ? hasLeapt(view.commitNumber()) && !RestoreMark.isIn(view)
             : view.commitNumber() == target.restoredAt());
   }
 

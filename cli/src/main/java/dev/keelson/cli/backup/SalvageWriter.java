@@ -51,7 +51,7 @@ public final class SalvageWriter {
     }
     Preamble preamble = preambleOf(salvage, stages);
     try (var writer = new BackupWriter(file, preamble.header(), preamble.revoked(), meter)) {
-      writer.begin(preamble);
+      writer.begin(preamble, false);
       return new SalvageWriter(writer, losses).writeStages(salvage, stages);
     }
   }

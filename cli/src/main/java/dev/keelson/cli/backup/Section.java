@@ -24,6 +24,12 @@ public sealed interface Section {
   String MAGIC = "Keelson backup\n";
   int FORMAT = 5;
 
+  /**
+   * Added to the format of an unfinished file that was begun at the newest commit. Only such a file
+   * can stand for the present when it is finished later.
+   */
+  int BEGUN_AT_NEWEST = 1 << 30;
+
   /** The format of 0.5.0 and 0.6.0, which a database without areas still gets. */
   int FORMAT_4 = 4;
 

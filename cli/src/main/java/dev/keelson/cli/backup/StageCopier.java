@@ -2,6 +2,7 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
@@ -26,7 +27,7 @@ record StageCopier(
     Section.Header header = preamble.header();
     long target = to.commitNumber();
     Workers.run(
-        cluster,
+        () -> AdminClient.connect(cluster),
         ledger,
         SHARDS_PER_CONNECTION,
         IntStream.range(0, header.nextPages().size())

@@ -1,6 +1,5 @@
 package dev.keelson.cli.backup;
 
-import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
@@ -16,6 +15,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Shares jobs among connections to the cluster's nodes, of which each takes what it can do. */
 final class Workers {
@@ -32,7 +32,7 @@ final class Workers {
 
   /** Returns when all jobs are done. The first failure stops the rest, and is thrown. */
   static <T> void run(
-      ClientOptions cluster,
+      Supplier<AdminClient> connector,
       Reply.Described database,
       int jobsPerConnection,
       List<T> jobs,
@@ -52,7 +52,7 @@ final class Workers {
         for (int i = 0; i < count; i++) {
           if (i < connections) {
             String node = nodes.get(i % nodes.size());
-            admins.add(AdminClient.connect(cluster).inOneDatabase().startingAt(node));
+            admins.add(connector.get().inOneDatabase().startingAt(node));
           }
           AdminClient admin = admins.get(i % connections);
           var _ = done.submit(() -> serve(admin, database.identity(), waiting, work), true);

@@ -25,7 +25,7 @@ class WorkersTest {
       assertThatThrownBy(
               () ->
                   Workers.run(
-                      cluster,
+                      () -> AdminClient.connect(cluster),
                       admin.describe(),
                       1,
                       List.of("endless", "failing"),

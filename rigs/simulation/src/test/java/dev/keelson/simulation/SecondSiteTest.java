@@ -341,6 +341,25 @@ class SecondSiteTest {
   }
 
   @Test
+  void noBaselineGetsTheSerialOfALostOne() {
+    addSecondSite();
+    long kept = ann.increment(counter);
+    long[] lostSerial = {0};
+    loseMainSiteAfter(
+        () -> {
+          ann.call(db -> db.history().keep("lost", kept));
+          lostSerial[0] = sites.operate(AdminClient::baselines).getFirst().serial();
+          return ann.increment(counter);
+        });
+
+    ann.call(db -> db.history().keep("later", kept));
+
+    assertThat(sites.operate(AdminClient::baselines))
+        .singleElement()
+        .matches(baseline -> baseline.serial() > lostSerial[0]);
+  }
+
+  @Test
   void soDoesAProgramThatStartsAgainWithItsCacheFile() {
     addSecondSite();
     long[] parts = createParts(200);

@@ -47,6 +47,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An agent that serves some of a node's workstations. It takes their calls, checks who may make
@@ -395,7 +396,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
           sessions.refuse(
               session, call, Reason.OVERLOADED, "This client has too many calls waiting");
-        } else if (areas.check(session, request) instanceof Reply.Refused denial) {
+        } else if (checkAccess(session, request) instanceof Reply.Refused denial) {
           if (request instanceof Request.Commit commit) {
             forwarder.release(session, commit.reservation());
           }
@@ -419,6 +420,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         }
       }
     }
+  }
+
+  private Reply.@Nullable Refused checkAccess(Session session, Request request) {
+    return areas.check(session, request) instanceof Reply.Refused denial
+        ? denial
+        : openings.checkNotRestoring(session, request);
   }
 
   private static Role roleFor(Request request) {

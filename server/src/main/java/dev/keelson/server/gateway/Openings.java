@@ -202,6 +202,26 @@ final class Openings implements LedgerView.Listener {
     return feed.ledger().topology().mirrorNodes().stream().map(Topology.Node::address).toList();
   }
 
+  /**
+   * Only the restore changes an unfinished restore, since all that it holds at its end passes for
+   * the backup. Its sessions are those that take a database of either kind.
+   */
+  Reply.@Nullable Refused checkNotRestoring(Session session, Request request) {
+    return feed.ledger().isRestoring()
+            && session.wanted != Request.Open.Wanted.EITHER
+            && isChange(request)
+        ? new Reply.Refused(
+            Reason.INVALID,
+            "Nothing can be changed until `keelson restore`, of the nodes' release, has finished")
+        : null;
+  }
+
+  private static boolean isChange(Request request) {
+    return request instanceof Request.Ticketed ticketed
+        ? isChange(ticketed.change())
+        : request instanceof Request.Commit || request instanceof Request.DropBaseline;
+  }
+
   /** Why this database is not for the session, or null if it is. */
   private @Nullable String objection(Session session) {
     Ledger ledger = feed.ledger();

@@ -10,6 +10,7 @@ import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.PinLimits;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.PeerMessage.HistoryReport;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
@@ -40,7 +41,7 @@ final class BaselineRules {
 
   Reply keep(String author, Request.KeepBaseline request) {
     long millis = speculative.now(new Request.Now(Long.MAX_VALUE)).presentMillis();
-    long serial = kept.lastSerial() + 1;
+    long serial = nextSerial();
     return add(
         new Entry(
             serial, request.name(), request.commit(), author, millis, serial, Entry.UNCONFIRMED),
@@ -50,7 +51,7 @@ final class BaselineRules {
   Reply restore(Request.Admin.RestoreBaseline from) {
     Entry baseline =
         new Entry(
-            kept.lastSerial() + 1,
+            nextSerial(),
             from.name(),
             from.commit(),
             from.author(),
@@ -58,6 +59,11 @@ final class BaselineRules {
             from.rank(),
             Entry.UNCONFIRMED);
     return add(baseline, true) instanceof Refused refusal ? refusal : Reply.DONE;
+  }
+
+  /** It is past those that a take-over has lost, which backups and clients may still name. */
+  private long nextSerial() {
+    return Math.max(kept.lastSerial(), Eras.firstSerial(ledger.era())) + 1;
   }
 
   private Reply add(Entry baseline, boolean isOfARestore) {

@@ -8,6 +8,7 @@ package dev.keelson.server.wire;
 public final class Eras {
   private static final int TERM_BITS = 40;
   private static final int VOTER_CHANGE_BITS = 32;
+  private static final int SERIAL_BITS = 32;
 
   private Eras() {}
 
@@ -21,5 +22,10 @@ public final class Eras {
 
   public static long firstVoterChange(long era) {
     return era << VOTER_CHANGE_BITS;
+  }
+
+  /** An era's baselines have the serials after this one. */
+  public static long firstSerial(long era) {
+    return era << SERIAL_BITS;
   }
 }

@@ -39,7 +39,9 @@ import picocli.CommandLine.TypeConversionException;
         If it is interrupted, run it again. Within 12 hours it continues from FILE.partial, if
         the history still has that commit. Otherwise it starts over. The file is private to
         its owner, appears only when it is complete, and never replaces another. It cannot be
-        a pipe.
+        a pipe. A run without --at never continues one that had it.
+
+        It holds the baselines of its commit and of earlier ones, whenever they were named.
 
         An incremental backup may build on any earlier backup of the same database, however
         old, except one from `salvage` or from 0.1.0.

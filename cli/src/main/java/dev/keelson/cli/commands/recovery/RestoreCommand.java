@@ -24,8 +24,8 @@ import picocli.CommandLine.Parameters;
         """
 
         If it is interrupted, run it again. The result is a rehearsal until it is promoted.
-        An unfinished restore serves only an admin's --rehearsal commands, and refuses `export`
-        and `backup`.
+        An unfinished restore serves only an admin's --rehearsal commands, and refuses their
+        commits, `export` and `backup`.
 
         Names that the backup or --folder lists as revoked stay out, so give the original's
         folder. The command refuses if its admin or one of the new nodes is on that list.
@@ -35,8 +35,9 @@ import picocli.CommandLine.Parameters;
         still missing. The restore ends when the last part is loaded.
 
         The restored database has a new identity and a new history. Its commit numbers start
-        at a random point at least a billion past the backup's, so the original's are refused
-        as too old.""")
+        at a random point at least a billion past the backup's. That is past any that the original
+        has reached since, in up to 16 take-overs, and past those of the promoted restores that
+        the cluster folders note. So all those are refused as too old.""")
 public final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

@@ -249,6 +249,7 @@ final class Rivals {
                     node.log().identity(),
                     Original.databasesIn(node.log().source()),
                     node.details().nextPages(),
+                    0,
                     !node.log().rehearsal()))
         .toList();
   }

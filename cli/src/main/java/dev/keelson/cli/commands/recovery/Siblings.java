@@ -85,6 +85,7 @@ final class Siblings {
               restore.identity(),
               Original.databasesIn(restore.source()),
               restore.nextPages(),
+              restore.restoredAt(),
               !restore.rehearsal()));
     }
   }
