@@ -1,6 +1,6 @@
 # A spreadsheet that comes back
 
-**This holds.**
+**This holds,** except that [no rounding counts as untouched](../bugs/update-took-a-near-number-for-an-untouched-cell.md), and [one rule](../bugs/update-stored-what-a-spreadsheet-had-mangled.md) protects text.
 
 A model that tried 0.6.0 as a firm's lead developer could not find a part by its tag without a program, and could not take an edited CSV back. `keelson query` and `keelson update` are the answer. The options below were judged by reasoning. No other design was built.
 

@@ -178,9 +178,27 @@ class DataCommandsTest {
             "1. MÄRZ 2026",
             "2 août",
             "5 de mayo de 2026",
-            "2026年3月1日");
+            "2026年3月1日",
+            "5 kr",
+            "R$ 5",
+            "CHF 5",
+            "R5.00",
+            "Mon 3/5/27",
+            "Mrz 5",
+            "sept-27",
+            "MAR-2027",
+            "Err:502");
     List<String> plain =
-        List.of("fuel-1", "2 inch", "a=b", "May", "E5", "true north", "P-101", "V-1");
+        List.of(
+            "DWG-1001",
+            "weld both sides of 2",
+            "DN50",
+            "a=b",
+            "May",
+            "E5",
+            "true north",
+            "P-101",
+            "V-1");
     var lines = new StringBuilder();
     var expected = new StringBuilder("\"$id\",\"s\"\r\n");
     for (List<String> texts : List.of(marked, plain)) {
@@ -200,7 +218,7 @@ class DataCommandsTest {
         """
         {"id":1,"type":"T","arrays":"lists","value":{"s":"a;=1; -2;'b;c\\n@d","l":[";+3;"]}}
         """);
-    assertThat(csvOf("T")).endsWith("ID,\"a;'=1;' -2;''b;c\n'@d\",\"[\"\";'+3;\"\"]\"\r\n");
+    assertThat(csvOf("T")).endsWith("ID,\"'a;'=1;' -2;''b;c\n'@d\",\"[\"\";'+3;\"\"]\"\r\n");
   }
 
   /** What follows the byte order mark, with ID for each row's id. */

@@ -106,11 +106,11 @@ class QueryAndUpdateTest {
             text ->
                 text.replace("\uFEFF", ";;\r\n")
                         .replace(',', ';')
-                        .replace("0.30000000000000004", "3,00E-01")
-                        .replace("1234.56789012345", "1234,56789")
+                        .replace(";0.3;", ";3,00E-01;")
+                        .replace("1234.56789", "1234,56789")
                         .replace("1234.567;", "1234,567;")
                         .replace("12.0", "12,125")
-                        .replace("\"$row ✓\"", "$row ✓")
+                        .replaceFirst("\"(\\$row ✓ \\w+)\"", "$1")
                         .replace("\r\n", ";;\n")
                     + "\n;;;\n");
     update(file, "--apply").succeeds();
@@ -130,13 +130,13 @@ class QueryAndUpdateTest {
         "12.0,1|12.0,1,9|no heading",
         "rib|007|007",
         "12.0,1|,1|when it is empty",
-        "count|cuont|such a field",
+        "count|cuont|no column \"cuont\"",
         "✓|?|UTF-8",
         "1234.567,|1234567,|--decimal-comma",
         "@|x|cannot be added",
       })
   void aFileThatDoesNotFitStoresNothing(String old, String edit, String words) throws IOException {
-    Path file = edited(text -> text.replace("5,3", "5,9").replace(old, edit));
+    Path file = edited(text -> text.replace("9,3", "9,9").replace(old, edit));
     long newest = db.history().newest();
     for (Run run : List.of(update(file), update(file, "--apply"))) {
       run.exitsWith(1);

@@ -7,21 +7,27 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.cli.transfer.CsvWriter;
 import dev.keelson.cli.transfer.LineWriter;
-import dev.keelson.objects.Document;
+import dev.keelson.cli.transfer.SpreadsheetText;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A cell as a spreadsheet has saved it, in a file with this decimal sign. */
+/**
+ * A cell as a spreadsheet has saved it, in a file with this decimal sign. It is untouched only if
+ * it has just what the query wrote. A change that the spreadsheet may have made is refused, unless
+ * the cell begins with an apostrophe, which keeps the spreadsheet from reading it.
+ */
 record Cell(String saved, char decimalSign) {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d{1,400}([.,]\\d{0,400})?|[.,]\\d{1,400})([eE][-+]?\\d{1,3})?");
 
   /** Its sign may separate thousands. */
   private static final Pattern AMBIGUOUS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
+
+  /** A spreadsheet that had read these digits would have dropped the zero. */
+  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
 
   /** Excel cuts a longer text. */
   private static final int MOST_CHARACTERS = 32_767;
@@ -35,106 +41,114 @@ record Cell(String saved, char decimalSign) {
     }
   }
 
-  /** Whether it is what a spreadsheet saves of this value, if nobody touches it. */
+  /** Whether it has what the query wrote for this value. */
   boolean shows(JsonNode value) {
-    BigDecimal exact = numberIn(value);
+    SheetNumber held = SheetNumber.of(value);
     if (value.isNull() || value.isMissingNode()) {
       return saved.isEmpty();
     } else if (value.isBoolean()) {
-      return saved.equalsIgnoreCase(value.asText());
-    } else if (exact != null) {
-      BigDecimal shown = number();
-      return shown != null
-          && (saved.startsWith("'") ? shown.compareTo(exact) == 0 : isRounding(shown, exact));
+      return SpreadsheetText.flagIn(text()).equals(Optional.of(value.booleanValue()));
+    } else if (held != null) {
+      BigDecimal number = number();
+      return number != null
+          && !mayHaveThousands()
+          && (number.compareTo(held.exact()) == 0
+              || (!isProtected() && number.compareTo(held.written()) == 0));
     }
     String text = value.isTextual() ? value.textValue() : LineWriter.json(value);
-    return asSpreadsheetsKeep(CsvWriter.textOf(saved)).equals(asSpreadsheetsKeep(text));
+    return asSpreadsheetsKeep(text()).equals(asSpreadsheetsKeep(text));
   }
 
-  /** Its value, for a field that holds values like this one. */
-  JsonNode valueLike(JsonNode model) throws MisfitException {
-    String text = CsvWriter.textOf(saved);
+  /** Its value in place of the old one, for a field that holds values like the model. */
+  JsonNode valueLike(JsonNode model, JsonNode old) throws MisfitException {
     if (model.isTextual()) {
-      if (model.textValue().length() >= MOST_CHARACTERS) {
-        throw new MisfitException("its text is too long for a spreadsheet. Delete the column");
-      }
-      if (saved.matches("#[\\p{Lu}/0]+[!?]|#N/?[AVD]")) {
-        throw new MisfitException("it is a formula's error");
-      }
-      return TextNode.valueOf(text);
+      return textFor(old.isTextual() ? old.textValue() : "");
     } else if (model.isBoolean()) {
-      if (!text.matches("(?i)true|false")) {
-        throw new MisfitException("it must be true or false");
-      }
-      return BooleanNode.valueOf(text.equalsIgnoreCase("true"));
+      return BooleanNode.valueOf(
+          SpreadsheetText.flagIn(text())
+              .orElseThrow(() -> new MisfitException("it must be true or false")));
     } else if (model.isNumber()) {
-      return numberLike(model, text.strip());
+      return numberLike(model, plainNumberFor(old));
     }
     throw new MisfitException("only text, numbers, and true or false can be changed");
   }
 
-  private JsonNode numberLike(JsonNode model, String text) throws MisfitException {
+  private JsonNode textFor(String old) throws MisfitException {
+    if (old.length() >= MOST_CHARACTERS) {
+      throw new MisfitException("its text is too long for a spreadsheet. Delete the column");
+    } else if (old.contains("\t") && shows(TextNode.valueOf(old.replace("\t", "")))) {
+      throw new MisfitException(
+          "it has only lost its tabs, as it does in a spreadsheet's own format. Delete the row or column");
+    } else if (!isProtected()
+        && SpreadsheetText.isAmbiguous(saved)
+        && !LEADING_ZERO.matcher(saved).matches()) {
+      throw unlessProtected("a spreadsheet may have made it of a number, date, flag or formula");
+    }
+    return TextNode.valueOf(text());
+  }
+
+  private BigDecimal plainNumberFor(JsonNode old) throws MisfitException {
     BigDecimal number = number();
+    SheetNumber held = SheetNumber.of(old);
     if (number == null) {
       throw new MisfitException(
           "it must be a plain number. The spreadsheet may have formatted it, or taken it for a date");
-    }
-    if (saved.matches("[^']*[eE].*")) {
-      throw new MisfitException(
-          "a spreadsheet rounds a number that it shows with an exponent. Type an apostrophe before it");
-    } else if (AMBIGUOUS.matcher(text).matches() && text.indexOf(decimalSign) < 0) {
+    } else if (mayHaveThousands()) {
       throw new MisfitException(
           "its sign may separate thousands. Leave that out, or write a fourth decimal");
-    } else if (!model.isIntegralNumber()) {
-      if (!Double.isFinite(number.doubleValue())) {
-        throw new MisfitException("it is too large");
+    } else if (isProtected()) {
+      return number;
+    } else if (saved.matches(".*[eE].*") || SheetNumber.mayHaveLostWholeDigits(number)) {
+      throw unlessProtected("a spreadsheet rounds a number of that size");
+    } else if (held != null
+        && (isRounding(number, held.written()) || isRounding(number, held.exact()))) {
+      throw unlessProtected("it is the old number with fewer digits, as a number format shows it");
+    }
+    return number;
+  }
+
+  private JsonNode numberLike(JsonNode model, BigDecimal number) throws MisfitException {
+    if (model.isIntegralNumber()) {
+      try {
+        return LongNode.valueOf(
+            model.canConvertToInt() ? number.intValueExact() : number.longValueExact());
+      } catch (ArithmeticException e) {
+        throw new MisfitException(
+            "the field holds whole numbers, perhaps of only %d bits"
+                .formatted(model.canConvertToInt() ? Integer.SIZE : Long.SIZE));
       }
-      return DecimalNode.valueOf(number.setScale(Math.max(number.scale(), 1)));
+    } else if (!Double.isFinite(number.doubleValue())) {
+      throw new MisfitException("it is too large");
+    } else if (SheetNumber.isWidenedFloat(model) && !SheetNumber.fitsAFloat(number)) {
+      throw new MisfitException("the field holds floats. Round it to six digits");
     }
-    try {
-      return LongNode.valueOf(
-          model.canConvertToInt() ? number.intValueExact() : number.longValueExact());
-    } catch (ArithmeticException e) {
-      throw new MisfitException(
-          "the field holds whole numbers, perhaps of only %d bits"
-              .formatted(model.canConvertToInt() ? Integer.SIZE : Long.SIZE));
-    }
+    return DecimalNode.valueOf(number.setScale(Math.max(number.scale(), 1)));
+  }
+
+  private static MisfitException unlessProtected(String reason) {
+    return new MisfitException(
+        reason + ". If you mean it, begin the cell with an apostrophe that stays visible");
+  }
+
+  private boolean isProtected() {
+    return saved.startsWith("'");
+  }
+
+  private String text() {
+    return CsvWriter.textOf(saved);
+  }
+
+  private boolean mayHaveThousands() {
+    return AMBIGUOUS.matcher(text().strip()).matches() && saved.indexOf(decimalSign) < 0;
   }
 
   private @Nullable BigDecimal number() {
-    String text = CsvWriter.textOf(saved).strip();
+    String text = text().strip();
     return NUMBER.matcher(text).matches() ? new BigDecimal(text.replace(',', '.')) : null;
   }
 
-  /** As it is written to the file. */
-  private static @Nullable BigDecimal numberIn(JsonNode value) {
-    if (Document.isReference(value)) {
-      return BigDecimal.valueOf(Document.target(value));
-    }
-    return value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))
-        ? new BigDecimal(value.numberValue().toString())
-        : null;
-  }
-
-  /**
-   * A spreadsheet saves a number as it shows it: with 10 to 15 digits, counting any zeros before
-   * them, with 6 if it needs an exponent, and with 3 if it was given one.
-   */
-  private static boolean isRounding(BigDecimal shown, BigDecimal exact) {
-    int wholeDigits = exact.precision() - exact.scale();
-    boolean needsExponent = wholeDigits > 11 || wholeDigits < -3;
-    int plainDigits = needsExponent ? 6 : Math.max(wholeDigits, Math.min(10, 9 + wholeDigits));
-    int fewest = CsvWriter.needsExponent(exact) ? 3 : plainDigits;
-    // Past 15 digits it rounds several times, so even the fifteenth may be off.
-    BigDecimal slack =
-        exact.stripTrailingZeros().precision() > 15
-            ? BigDecimal.ONE.scaleByPowerOfTen(wholeDigits - 15)
-            : BigDecimal.ZERO;
-    return (shown.signum() == 0 && Math.abs(exact.doubleValue()) < Double.MIN_NORMAL)
-        || shown.subtract(exact).abs().compareTo(slack) <= 0
-        || IntStream.rangeClosed(fewest, 15)
-            .mapToObj(digits -> exact.round(new MathContext(digits, RoundingMode.HALF_UP)))
-            .anyMatch(rounded -> rounded.compareTo(shown) == 0);
+  private static boolean isRounding(BigDecimal number, BigDecimal of) {
+    return of.setScale(number.scale(), RoundingMode.HALF_UP).compareTo(number) == 0;
   }
 
   private static String asSpreadsheetsKeep(String text) {

@@ -16,13 +16,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -40,21 +39,15 @@ public final class SheetChanges {
 
   private final Sheet sheet;
   private final List<Edited> edited = new ArrayList<>();
+  private final List<Sheet.Line> untouched = new ArrayList<>();
 
-  /** The database has no schema, so other objects show what a field can hold. */
-  private final Map<Field, JsonNode> models = new HashMap<>();
-
-  /** Likewise what stands for an empty cell: null, or an empty text. */
-  private final Map<Field, Set<JsonNode>> blanks = new HashMap<>();
-
-  /** The texts and whole numbers that the classes are thus known to accept. */
-  private final Map<Field, Set<String>> tried = new HashMap<>();
-
+  private final Map<Field, FieldSamples> samples = new HashMap<>();
   private final Map<String, SequencedSet<JsonNode>> untried = new LinkedHashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
 
-  public SheetChanges(Keelson db, Sheet sheet) {
+  /** The author is the name under which this client commits. */
+  public SheetChanges(Keelson db, Sheet sheet, String author) {
     this.sheet = sheet;
     long newest = db.history().newest();
     sheet.lines().stream()
@@ -73,6 +66,9 @@ public final class SheetChanges {
             });
     edited.sort(Comparator.comparingInt(row -> row.line.number()));
     edited.forEach(this::applyCells);
+    if (refusals.isEmpty()) {
+      refusals.addAll(new EarlierUpdates(db.raw(), sheet, author).refusalsOf(untouched));
+    }
   }
 
   public List<Change> changes() {
@@ -80,8 +76,8 @@ public final class SheetChanges {
   }
 
   /**
-   * By column, the new values that its class may not accept: texts and whole numbers that no object
-   * of the type in the file has, apart from those that fit a byte.
+   * By column, the new values that its class may not accept, and that no object of the type in the
+   * file shows it to: texts, whole numbers beyond a byte, and fractions beyond a float.
    */
   public Map<String, SequencedSet<JsonNode>> untriedValues() {
     return untried;
@@ -136,7 +132,11 @@ public final class SheetChanges {
           && then.version(line.id()) <= line.commit()) {
         compare(line, stored, then);
       } else {
-        refusals.add(staleRow(line));
+        refusals.add(
+            then.commitNumber() == line.commit()
+                ? staleRow(line)
+                : "Row %d: a change or a restore has written object %d since commit %d, which the history no longer has. Delete the row, or query again."
+                    .formatted(line.number(), line.id(), line.commit()));
       }
     }
   }
@@ -146,22 +146,15 @@ public final class SheetChanges {
     List<Integer> changed = new ArrayList<>();
     for (int i = 0; i < sheet.columns().size(); i++) {
       JsonNode given = sheet.columns().get(i).valueIn(value.fields(), then);
-      Field field = new Field(value.type(), i);
-      if (!isEmpty(given)) {
-        models.putIfAbsent(field, given);
-      }
-      if (mayNotFit(given)) {
-        tried.computeIfAbsent(field, _ -> new HashSet<>()).add(given.asText());
-      }
-      if (given.isNull() || "".equals(given.textValue())) {
-        blanks.computeIfAbsent(field, _ -> new HashSet<>()).add(given);
-      }
-      if (!cell(line, i).shows(given)) {
+      samples.computeIfAbsent(new Field(value.type(), i), _ -> new FieldSamples()).add(given);
+      if (!sheet.cell(line, i).shows(given)) {
         changed.add(i);
       }
     }
     if (!changed.isEmpty()) {
       edited.add(new Edited(line, stored, value, changed));
+    } else {
+      untouched.add(line);
     }
   }
 
@@ -170,15 +163,17 @@ public final class SheetChanges {
       Column column = sheet.columns().get(i);
       try {
         JsonNode from = column.ownValueIn(row.value.fields());
-        JsonNode to = newValue(row, i, from);
+        if (column.isOfAnotherObject(row.value.fields())) {
+          throw new Cell.MisfitException("the column is another object's");
+        }
+        sheet.checkThatItIsWhole(row.line, i);
+        FieldSamples field = Objects.requireNonNull(samples.get(new Field(row.value.type(), i)));
+        JsonNode to = field.valueOf(sheet.cell(row.line, i), from);
         if (!column.set(row.value.fields(), to)) {
           throw new Cell.MisfitException("the object lacks the record that would hold it");
         }
         changes.add(new Change(row.line.number(), row.line.id(), column.name(), from, to));
-        if (mayNotFit(to)
-            && !tried
-                .getOrDefault(new Field(row.value.type(), i), Set.of())
-                .contains(to.asText())) {
+        if (field.isUntried(to)) {
           untried.computeIfAbsent(column.name(), _ -> new LinkedHashSet<>()).add(to);
         }
       } catch (Cell.MisfitException e) {
@@ -188,39 +183,6 @@ public final class SheetChanges {
                     row.line.number(), column.name(), row.line.cells().get(i), e.getMessage()));
       }
     }
-  }
-
-  private JsonNode newValue(Edited row, int column, JsonNode from) throws Cell.MisfitException {
-    if (sheet.columns().get(column).isOfAnotherObject(row.value.fields())) {
-      throw new Cell.MisfitException("the column is another object's");
-    }
-    Field field = new Field(row.value.type(), column);
-    Cell cell = cell(row.line, column);
-    JsonNode model = models.get(field);
-    if (cell.saved().isEmpty()) {
-      Set<JsonNode> known = blanks.getOrDefault(field, Set.of());
-      if (known.size() != 1) {
-        throw new Cell.MisfitException(
-            "the file's other objects do not show how that field is stored when it is empty");
-      }
-      return known.iterator().next();
-    } else if (model != null) {
-      return cell.valueLike(isEmpty(from) ? model : from);
-    }
-    throw new Cell.MisfitException("no object of its type in the file has a value in such a field");
-  }
-
-  private Cell cell(Sheet.Line line, int column) {
-    return new Cell(line.cells().get(column), sheet.decimalSign());
-  }
-
-  private static boolean mayNotFit(JsonNode value) {
-    return value.isTextual()
-        || (value.isIntegralNumber() && value.longValue() != (byte) value.longValue());
-  }
-
-  private static boolean isEmpty(JsonNode value) {
-    return value.isNull() || value.isMissingNode();
   }
 
   private static String staleRow(Sheet.Line line) {

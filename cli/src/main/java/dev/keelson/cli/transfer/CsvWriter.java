@@ -29,18 +29,8 @@ public final class CsvWriter implements Closeable {
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .build();
 
-  /** Matches the start of text that a spreadsheet would take for something else. */
-  private static final Pattern NEEDS_APOSTROPHE =
-      Pattern.compile(
-          String.join(
-              "|",
-              // An apostrophe too, so that a first one is always ours.
-              "['\\t\\r\\n]",
-              // A formula or an error, also after blanks or in full-width signs.
-              "[\\p{Z}\\p{C}]*+[-=+@#\\uFF1D\\uFF0B\\uFF0D\\uFF20]",
-              // True and false, which a spreadsheet knows in its own language.
-              "\\s*+(?:true|false|wahr|falsch|vrai|faux|vero|falso|verdadero|verdadeiro|waar|onwaar|sant|falskt|sann|usann|sand|falsk|tosi|epätosi|prawda|fałsz|pravda|nepravda|igaz|hamis|doğru|yanlış|истина|ложь)\\s*+\\z"),
-          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+  /** An apostrophe gets one too, so that a first one is always ours. */
+  private static final Pattern NEEDS_APOSTROPHE = Pattern.compile("['\\t\\r\\n]");
 
   private static final String BEFORE_FORMULA =
       "(?='|[\\p{Z}\\p{C}\"&&[^\\t\\r\\n]]*+[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20])";
@@ -78,7 +68,7 @@ public final class CsvWriter implements Closeable {
     return Math.abs((long) number.precision() - number.scale()) > 20;
   }
 
-  private static String digitsOf(BigDecimal number) {
+  public static String digitsOf(BigDecimal number) {
     return needsExponent(number) ? number.toString() : number.toPlainString();
   }
 
@@ -119,7 +109,7 @@ public final class CsvWriter implements Closeable {
 
   private static String asText(String text) {
     return withInnerApostrophes(
-        NEEDS_APOSTROPHE.matcher(text).lookingAt() || NumberLikeText.matches(text)
+        NEEDS_APOSTROPHE.matcher(text).lookingAt() || SpreadsheetText.isAmbiguous(text)
             ? "'" + text
             : text);
   }

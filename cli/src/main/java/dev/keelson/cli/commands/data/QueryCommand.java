@@ -1,5 +1,9 @@
 package dev.keelson.cli.commands.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,16 +22,21 @@ import dev.keelson.objects.Document;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
 import dev.keelson.objects.Ref;
+import dev.keelson.protocol.FileFacts;
+import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStreamWriter;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,13 +175,26 @@ public final class QueryCommand extends Subcommand {
     return from.isEmpty() && to.isEmpty() ? table.all() : table.range(from, to);
   }
 
+  /** The file appears only once it is whole and on disk. */
   private void writeSheet(Rows rows, long commit, Path file) throws IOException {
-    Writer text = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
-    try (text) {
-      Sheet.write(rows, commit, hasDecimalComma ? ',' : '.', text);
-    } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(file);
-      throw e;
+    if (FileFacts.isTaken(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path partial =
+        file.resolveSibling("%s.%s.partial".formatted(file.getFileName(), UUID.randomUUID()));
+    try {
+      try (FileChannel out = FileChannel.open(partial, CREATE_NEW, WRITE)) {
+        Sheet.write(
+            rows,
+            commit,
+            hasDecimalComma ? ',' : '.',
+            new BufferedWriter(
+                new OutputStreamWriter(Channels.newOutputStream(out), UTF_8.newEncoder())));
+        out.force(true);
+      }
+      Files.move(partial, file);
+    } finally {
+      Files.deleteIfExists(partial);
     }
   }
 

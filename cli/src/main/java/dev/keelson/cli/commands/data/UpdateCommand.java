@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.tables.EarlierUpdates;
 import dev.keelson.cli.tables.Sheet;
 import dev.keelson.cli.tables.SheetChanges;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.cli.transfer.UnfinishedRestore;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.txn.DryRun;
 import dev.keelson.objects.Keelson;
+import dev.keelson.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,7 +52,7 @@ public final class UpdateCommand extends Subcommand {
     Sheet sheet = Sheet.read(file);
     try (Keelson db = Keelson.of(connection.connect())) {
       UnfinishedRestore.refuse(db.raw());
-      SheetChanges edits = new SheetChanges(db, sheet);
+      SheetChanges edits = new SheetChanges(db, sheet, author());
       edits.changes().forEach(this::print);
       edits.untriedValues().forEach(this::printUntried);
       List<String> refusals = new ArrayList<>();
@@ -61,7 +64,7 @@ public final class UpdateCommand extends Subcommand {
                         refusals.clear();
                         refusals.addAll(edits.refusals());
                         refusals.addAll(edits.writeIn(tx));
-                        tx.setMessage("Update from %.200s".formatted(file.getFileName()));
+                        tx.setMessage(EarlierUpdates.messageFor(sheet, file));
                         if (!apply) {
                           DryRun.end(tx.raw());
                         }
@@ -80,6 +83,14 @@ public final class UpdateCommand extends Subcommand {
       }
     }
     return 0;
+  }
+
+  private String author() throws IOException {
+    ClientOptions options = connection.clientOptions();
+    Path folder = options.credentials();
+    return folder != null
+        ? Credentials.subjectOf(Credentials.load(folder).certificate()).name()
+        : options.name();
   }
 
   private void printUntried(String column, SequencedSet<JsonNode> values) {
