@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Commit;
 import dev.keelson.testkit.TestDatabase;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +53,60 @@ class PutFromToTest {
   void equalValuesWriteNothing() {
     db.write(tx -> tx.put(pipe, new Pipe(65, 9)));
     assertThat(db.write(tx -> tx.put(pipe, first, first))).isEqualTo(Commit.NONE);
+  }
+
+  enum Coat {
+    PRIMER,
+    PAINT
+  }
+
+  record Leg(int[][] points) {}
+
+  record Route(
+      String name,
+      @StoredAs("z") double[] heights,
+      EnumSet<Coat> coats,
+      Map<String, List<Optional<Leg>>> legs) {
+    static Route plain() {
+      var legs = Map.of("a", List.of(Optional.of(new Leg(new int[][] {{1}}))));
+      return new Route("main", new double[] {1, 2}, EnumSet.of(Coat.PRIMER), legs);
+    }
+
+    Route named(String name) {
+      return new Route(name, heights, coats, new HashMap<>(legs));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z", "coats", "legs"})
+  void aChangeToWhatBothValuesShareIsRefused(String field) {
+    Ref<Route> route = db.update(tx -> tx.create(Route.plain()));
+    Route from = read(route);
+    Route to = from.named("riser");
+    switch (field) {
+      case "z" -> to.heights[1] = 9;
+      case "coats" -> to.coats.add(Coat.PAINT);
+      default -> to.legs.values().forEach(legs -> legs.getFirst().orElseThrow().points[0][0] = 9);
+    }
+    ObjectEditingSession session = db.edit();
+    assertThatThrownBy(() -> session.write("OK", tx -> tx.put(route, from, to)))
+        .hasMessageContaining("clone()")
+        .isInstanceOfSatisfying(
+            StaleValueException.class, e -> assertThat(e.fields()).containsExactly(field));
+    assertThatThrownBy(() -> db.write(tx -> tx.put(route, from, from)))
+        .isInstanceOf(StaleValueException.class);
+    assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void sharingIsHarmlessWhileNobodyChangesWhatIsShared() {
+    Ref<Route> route = db.update(tx -> tx.create(Route.plain()));
+    Route from = read(route);
+    db.write(tx -> tx.modify(route, it -> new Route("main", new double[] {7}, it.coats, it.legs)));
+    var to = new Route("riser", from.heights.clone(), from.coats, from.legs);
+    db.write(tx -> tx.put(route, from, to));
+    assertThat(read(route).name).isEqualTo("riser");
+    assertThat(read(route).heights).containsExactly(7);
   }
 
   @Test

@@ -1,7 +1,12 @@
 package dev.keelson.objects.internal.codec;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +82,49 @@ final class Sharing {
       return isImmutable(optional.content(), ((Optional<?>) value).orElse(null));
     }
     return isAlwaysImmutable(binding);
+  }
+
+  /** Whether a change in place to one of these values could change the other too. */
+  static boolean haveMutablePartInCommon(
+      Binding binding, @Nullable Object one, @Nullable Object other) {
+    return !Collections.disjoint(mutableParts(binding, one), mutableParts(binding, other));
+  }
+
+  /** Without recursion, since a value may be nested deeper than the stack allows. */
+  private static Set<Object> mutableParts(Binding binding, @Nullable Object whole) {
+    record Part(Binding binding, @Nullable Object value) {}
+    Set<Object> mutable = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Part> rest = new ArrayDeque<>(List.of(new Part(binding, whole)));
+    while (rest.poll() instanceof Part part) {
+      Object value = part.value;
+      if (value == null || isAlwaysImmutable(part.binding)) {
+        continue;
+      }
+      switch (part.binding) {
+        case Scalar scalar -> {}
+        case CollectionBinding collection -> {
+          if (!isAlwaysImmutable(collection.element())) {
+            Object[] items =
+                value instanceof Object[] all ? all : ((Collection<?>) value).toArray();
+            Arrays.stream(items).forEach(each -> rest.add(new Part(collection.element(), each)));
+          }
+        }
+        case MapBinding map ->
+            ((Map<?, ?>) value).values().forEach(each -> rest.add(new Part(map.value(), each)));
+        case OptionalBinding optional ->
+            rest.add(new Part(optional.content(), ((Optional<?>) value).orElse(null)));
+        case SealedBinding family -> rest.add(new Part(family.of(value), value));
+        case RecordBinding record ->
+            record
+                .changeableFields()
+                .forEach(f -> rest.add(new Part(f.binding(), f.heldBy(value))));
+      }
+      boolean isContainer = value instanceof Collection || value instanceof Map;
+      if (value.getClass().isArray() || (isContainer && !IS_IMMUTABLE.get(value.getClass()))) {
+        mutable.add(value);
+      }
+    }
+    return mutable;
   }
 
   private static boolean isAlwaysImmutable(Binding binding) {

@@ -41,7 +41,16 @@ public final class FieldPuts {
             after.type(),
             fields,
             field -> areIdentical(beforeAsRead, afterAsRead, field) ? base : after);
-    return new RecordMerge<>(codec, checked(id, base, mine, present)).choosing(field -> false);
+    FieldMerge merge = checked(id, base, mine, present);
+    // A change to what both values share is in both, so it cannot be told from a colleague's.
+    List<String> unclear =
+        codec.sharedFields(from, to).stream()
+            .filter(field -> !agree(presentAsRead, beforeAsRead, field))
+            .toList();
+    if (!unclear.isEmpty()) {
+      throw StaleValueException.ofShared(present.type(), id, unclear);
+    }
+    return new RecordMerge<>(codec, merge).choosing(field -> false);
   }
 
   /**
