@@ -31,7 +31,7 @@ A report counts no store snapshots while a span that the horizon has passed is s
 | Keep a heavy span past the share | Breaks `history_disk_percent` |
 | Rewrite the span's newer commits as a patch | Exact, but copies up to a share of data, and needs the size of each commit |
 
-**What remains.** A span ends at the next checkpoint, so a commit that alone exceeds the share takes along the commits of the next tenths of a second, or of the checkpoint under way.
+**What remained.** A span ends at the next checkpoint, so a commit that alone exceeded the share took along the commits of the next tenths of a second. That is [fixed](a-heavy-commit-took-later-ones-along.md).
 An index does not tell the sizes of a block's small objects, so they are taken to be equal. A weight that is found after its span's checkpoint is stored by the next one, and a restart in between forgets it. The weights are stored from cluster version 0.7.0 on.
 
 **Tests.** `MassDeletionTest`, on a real store. All five cases of deletion failed before the first fix, and the overwriting in one commit before the second.

@@ -328,6 +328,7 @@ final class Backfill {
 
   private List<Want> wants(ShardHistory shard, Pins pins) {
     List<Want> wants = lacking(shard, pins);
+    wants.addAll(retention.heavySpans.tailsToCopy(shard, pins.horizon()));
     if (!hasPins(shard, pins) || shard.archives.stream().anyMatch(archive -> !archive.saved)) {
       return wants;
     }
@@ -519,6 +520,8 @@ final class Backfill {
         }
         yield isThere;
       }
+      case Want.Tail(ShardHistory shard, Span span) ->
+          history.requestOnDisk(shard.shard, span.through.get(shard.shard));
       case Want.NewerBase(ShardHistory shard, Archive archive) ->
           history.checkpointed(shard.shard) > archive.base;
     };

@@ -103,6 +103,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   static Fetch of(Setting setting, Want want, long neededBytes, Consumer<End> then) {
     return switch (want) {
       case Want.Hole hole -> new PatchFetch(setting, hole, neededBytes, then);
+      case Want.Tail tail -> new PatchFetch(setting, tail, neededBytes, then);
       case Want.Pinned pinned -> new ArchiveFetch(setting, pinned, neededBytes, then);
       case Want.NewerBase newer -> new RebaseFetch(setting, newer, neededBytes, then);
     };

@@ -254,8 +254,13 @@ public final class History {
   }
 
   public void add(long id, long number, boolean deleted, byte[] value) {
-    if (generation.add(id, number, deleted, value) && CommitLog.shardOf(id) != CommitLog.SHARD) {
-      current.unweighed.add(id, value.length);
+    boolean isFirst = generation.add(id, number, deleted, value);
+    if (CommitLog.shardOf(id) == CommitLog.SHARD) {
+      return;
+    } else if (isFirst) {
+      current.unweighed.add(id, number, value.length);
+    } else {
+      current.unweighed.addLater(number, value.length);
     }
   }
 

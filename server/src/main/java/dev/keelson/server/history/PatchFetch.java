@@ -27,6 +27,11 @@ final class PatchFetch extends Fetch {
     through = hole.number();
   }
 
+  PatchFetch(Setting setting, Want.Tail tail, long neededBytes, Consumer<End> then) {
+    super(setting, tail, neededBytes, then);
+    through = tail.span().through.get(shard.shard);
+  }
+
   @Override
   void begin() {
     askForStretch(through);
@@ -80,7 +85,9 @@ final class PatchFetch extends Fetch {
   /** The horizon, or the end of what the node has before the hole. */
   private long holeStart() {
     long from = setting.pins().get().horizon();
-    if (shard.soundRanges(setting.history().spans).atOrBelow(through - 1)
+    if (want() instanceof Want.Tail(_, Span span)) {
+      return Math.max(from, span.from.get(shard.shard));
+    } else if (shard.soundRanges(setting.history().spans).atOrBelow(through - 1)
         instanceof Ranges.Range own) {
       from = Math.max(from, own.through());
     }
@@ -91,7 +98,9 @@ final class PatchFetch extends Fetch {
   }
 
   private void onTooOld(long from) {
-    if (done != null) {
+    if (want() instanceof Want.Tail) {
+      abandonAsGone(); // Part of a tail would not let its span go.
+    } else if (done != null) {
       close(done);
     } else if (wasOffered() || shard.shard == CommitLog.SHARD || !isWanted(setting.pins().get())) {
       giveUp(from);

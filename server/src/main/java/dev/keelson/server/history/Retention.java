@@ -37,6 +37,7 @@ final class Retention {
   /**
    * A closed span or a patch.
    *
+   * @param headThrough an earlier commit whose loss frees most of it, or else its last
    * @param bytes of its files
    * @param shrunkBytes what the store holds for it beyond those
    * @param isCharged whether its files count towards the share
@@ -44,6 +45,7 @@ final class Retention {
   private record Part(
       long closedMillis,
       long lastCommit,
+      long headThrough,
       long bytes,
       long shrunkBytes,
       boolean isCharged,
@@ -95,6 +97,7 @@ final class Retention {
   private final History history;
   private final List<Span> spans;
 
+  final HeavySpans heavySpans;
   private final ShrinkageWeigher weigher;
   private final PendingRoom pending = new PendingRoom();
   private final long startMicros;
@@ -118,6 +121,7 @@ final class Retention {
     this.context = context;
     this.history = history;
     spans = history.spans;
+    heavySpans = new HeavySpans(context, history);
     weigher = new ShrinkageWeigher(context, history);
     startMicros = context.now();
     pinned = new PinnedParts(history, new long[0]);
@@ -198,7 +202,7 @@ final class Retention {
     HistoryStore.Budget budget = context.host().history().budget();
     List<Part> parts =
         parts()
-            .filter(part -> part.lastCommit > horizon)
+            .filter(part -> part.headThrough > horizon)
             .sorted(
                 Comparator.comparingLong(Part::lastCommit).thenComparingLong(Part::closedMillis))
             .toList();
@@ -213,7 +217,8 @@ final class Retention {
               && fileBytes + snapshotBytes <= budget.shareBytes())) {
         break;
       }
-      wish = wish.orHigher(new Wish(part.lastCommit, ageMillis));
+      boolean isTooOld = ageMillis >= budget.keepMillis();
+      wish = wish.orHigher(new Wish(isTooOld ? part.lastCommit : part.headThrough, ageMillis));
       fileBytes -= part.chargedBytes();
       snapshotBytes = 0;
     }
@@ -224,7 +229,8 @@ final class Retention {
   private boolean isSettledAt(long horizon) {
     return context.now() >= nextDropMicros
         && closed().stream()
-            .noneMatch(span -> span.lastCommit() <= horizon && !pinned.spans.contains(span));
+            .noneMatch(
+                span -> heavySpans.headThrough(span) <= horizon && !pinned.spans.contains(span));
   }
 
   /** The horizon that would pass all that has gone for room, or is about to. */
@@ -252,6 +258,7 @@ final class Retention {
                     new Part(
                         span.closedMillis,
                         span.lastCommit(),
+                        heavySpans.headThrough(span),
                         span.saved ? span.fileBytes() : span.memoryBytes(),
                         span.shrunkBytes,
                         span.saved && !pinned.spans.contains(span) && !span.isDamaged(),
@@ -262,6 +269,7 @@ final class Retention {
                 patch ->
                     new Part(
                         patch.stretch().closedMillis(),
+                        patch.stretch().through(),
                         patch.stretch().through(),
                         patch.files().bytes(),
                         0,
@@ -484,7 +492,7 @@ final class Retention {
 
   private void dropThrough(long horizon) {
     for (Span span : closed()) {
-      if (mayDrop(span) && span.lastCommit() <= horizon) {
+      if ((span.lastCommit() <= horizon || heavySpans.isReplaced(span, horizon)) && mayDrop(span)) {
         drop(span);
         awaitBudget();
       }

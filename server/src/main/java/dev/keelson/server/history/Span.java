@@ -43,6 +43,12 @@ final class Span {
   /** By how much it shrank the objects of its store snapshot. See {@link ShrinkageWeigher}. */
   long shrunkBytes;
 
+  /** Its last commit that alone wrote or replaced a good part of the history's room, or 0. */
+  long lastHeavyCommit;
+
+  /** When {@link HeavySpans} gives up on the commits after that one. */
+  long tailGoesMicros = Long.MAX_VALUE;
+
   /** The writes that have yet to be counted there. */
   FirstWrites unweighed = new FirstWrites();
 

@@ -9,6 +9,14 @@ sealed interface Want {
   /** The commits that lead up to a number, where the history breaks off after the horizon. */
   record Hole(ShardHistory shard, long number) implements Want {}
 
+  /** A patch in place of what the horizon has left of a span. See {@link HeavySpans}. */
+  record Tail(ShardHistory shard, Span span) implements Want {
+    @Override
+    public boolean isCompaction() {
+      return true;
+    }
+  }
+
   /**
    * An {@link Archive} for these pinned commits, in ascending order.
    *

@@ -161,6 +161,33 @@ class MassDeletionTest {
     assertThat(horizon).isEqualTo(deletion);
   }
 
+  @Test
+  void largeObjectsAmongSmallOnesAreChargedInFull() throws Exception {
+    restart();
+    int pages = (int) (DELETED_BYTES / 8000);
+    number++;
+    for (int page = 0; page < pages; page++) {
+      for (int slot = 0; slot <= 40; slot++) {
+        byte[] value = new byte[slot == 40 ? 8000 : 20];
+        random.nextBytes(value);
+        history.add(Ids.of(2 + page, slot), number, false, value);
+      }
+    }
+    checkpoint();
+    settle();
+    disk.setShare(SHARE_BYTES);
+
+    long deletion = ++number;
+    for (int page = 0; page < pages; page++) {
+      history.add(Ids.of(2 + page, 40), number, true, new byte[0]);
+    }
+    for (int i = 0; i < 3; i++) {
+      checkpoint();
+      settle();
+    }
+    assertThat(horizon).isEqualTo(deletion);
+  }
+
   private void assertKeepsHalfItsShare(long lastDeletion) {
     assertThat(horizon).isLessThan(lastDeletion - COMMITS / 2);
     assertThat(history.fileBytes() + disk.history().budget().snapshotBytes())

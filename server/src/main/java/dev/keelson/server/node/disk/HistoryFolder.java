@@ -331,13 +331,10 @@ final class HistoryFolder implements HistoryStore, Closeable {
     } else if (System.nanoTime() - unrefusedNanos > REFUSAL_NANOS) {
       spareBytes = Math.min(spareBytes, -1);
     }
-    budget =
-        new Budget(
-            limits.keepMillis(),
-            totalBytes / 100 * limits.diskPercent(),
-            0,
-            writtenBefore + spareBytes,
-            takenBytes);
+    long shareBytes = totalBytes / 100 * limits.diskPercent();
+    // Snapshots hold no more than the store has, so below this a wrong guess cannot matter.
+    store.measureSnapshots(bytes() + store.bytes() > shareBytes);
+    budget = new Budget(limits.keepMillis(), shareBytes, 0, writtenBefore + spareBytes, takenBytes);
   }
 
   @Override

@@ -86,6 +86,9 @@ final class Merger {
   /** Whether idle time goes into measuring what tallies have guessed. */
   volatile boolean measuresCopies;
 
+  /** Whether what is left of the budget for tallies does, so that snapshots are charged in full. */
+  volatile boolean measuresSnapshots;
+
   private final Deque<Reason> turns = new ArrayDeque<>(List.of(Reason.values()));
 
   /**
@@ -235,6 +238,9 @@ final class Merger {
     long work = tally(tiers.veryStale(), TALLY_WORK_PER_STEP, false);
     tallyBudget -=
         tally(tiers.stale(), reclaiming ? TALLY_WORK_PER_STEP - work : tallyBudget, false);
+    if (measuresSnapshots) {
+      tallyBudget -= tally(tiers.guessed(), tallyBudget, true);
+    }
     synchronized (catalog) {
       return !(reclaiming ? tiers.stale() : tiers.veryStale()).isEmpty();
     }

@@ -351,6 +351,11 @@ public final class ObjectStore implements Closeable {
     merger.measuresCopies = exactly;
   }
 
+  /** The same for {@link #chargedSnapshotBytes}, at a few hundred reads a second at most. */
+  public void measureSnapshots(boolean exactly) {
+    merger.measuresSnapshots = exactly;
+  }
+
   public List<Measure> counters() {
     return List.of(
         HostCounter.STORE_CHECKPOINTED_BYTES.of(checkpointedBytes.get()),
