@@ -1,6 +1,6 @@
 # Mirrors halted beside a main site that was rolled back
 
-**Narrowed.** Found by an independent model tester, on real processes.
+**Fixed,** and the choice below is [replaced](a-rolled-back-site-overwrote-its-mirrors.md): a mirror now stops the main site. Found by an independent model tester, on real processes.
 
 **How it showed.** All disks of the main site went back to a snapshot, and it served old data. Its mirrors had the later commits, and halted. `status` said only "Connection refused", and their logs advised emptying the only folders that had those commits.
 

@@ -245,10 +245,12 @@ class SecondSiteTest {
     for (int i = 0; i < yard.size(); i++) {
       yard.get(i).replaceDisk(old.get(i));
     }
+    sites.cutLink(Network.Cut.DROPS); // Otherwise it would serve nobody.
     yard.forEach(Machine::start);
     User bob = connect(options -> options);
     bob.increment(counter);
     bob.increment(counter);
+    sites.mendLink();
     world.run(30 * SECONDS);
 
     assertThat(sites.second())

@@ -213,17 +213,23 @@ public final class Feed extends LedgerView implements StateMachine {
   @Override
   public void restore(byte[] state) {
     Image image = CODEC.decode(state);
-    Ledger old = ledger();
     Ledger later = new Ledger(image.ledger);
-    CoreContext.check(
-        old.identity() == 0
-            || old.commitNumber() == 0
-            || later.hasForgottenEpochsAt(old.commitNumber())
-            || later.descendsFrom(old.epoch(), old.commitNumber()),
-        Raft.DIVERGED);
+    CoreContext.check(mayLeadTo(ledger(), later), Raft.DIVERGED);
     unsettled = new ArrayList<>(image.unsettled);
     voterChanges = image.voterChanges;
     skipTo(later);
+  }
+
+  @Override
+  public boolean isLostIn(byte[] state, Stream<byte[]> entries) {
+    return !mayLeadTo(ledgerAfter(entries), new Ledger(CODEC.decode(state).ledger));
+  }
+
+  private static boolean mayLeadTo(Ledger old, Ledger later) {
+    return old.identity() == 0
+        || old.commitNumber() == 0
+        || later.hasForgottenEpochsAt(old.commitNumber())
+        || later.descendsFrom(old.epoch(), old.commitNumber());
   }
 
   private static long[] ascending(BitSet shards) {

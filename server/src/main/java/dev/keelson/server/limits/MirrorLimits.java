@@ -1,6 +1,6 @@
 package dev.keelson.server.limits;
 
-/** The pace and the patience of the second site. No answer depends on them. */
+/** The pace and the patience of the second site.  */
 public final class MirrorLimits {
   /** How long a mirror gathers what it lacks of a shard, before it asks the main site. */
   public static final long FETCH_PERIOD_MICROS = 30_000;
@@ -19,6 +19,9 @@ public final class MirrorLimits {
 
   /** A full link may delay the leader's heartbeats for this long. */
   public static final long SLOW_LINK_MICROS = 20_000_000;
+
+  /** The first leader of a site that has restarted waits this long for its mirrors' word. */
+  public static final long START_MICROS = 2_000_000;
 
   /** A switch-over holds commits for this long at most, and needs a shorter lag to begin. */
   public static final long SWITCH_MICROS = 4_000_000;

@@ -218,7 +218,7 @@ final class Mirror {
     if (context.now() >= dueMicros) {
       boolean isFull = context.host().diskIsFull();
       boolean waits = waits();
-      boolean fetches = raft.leader() != 0 && !waits && !isFull && fetcher.reachesMainSite();
+      boolean fetches = raft.isWithinLeadersLog() && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
       reported =
           new MirrorProgress(
@@ -232,7 +232,7 @@ final class Mirror {
     } else {
       context.wakeBy(dueMicros);
     }
-    if (raft.leader() != 0 && toLeader.isDue(context.now())) {
+    if (raft.isWithinLeadersLog() && toLeader.isDue(context.now())) {
       context.send(raft.leader(), reported);
     }
   }

@@ -44,6 +44,7 @@ public final class Mirroring {
   private final Sources sources;
   private final CutWatch cut;
   private final TakeOverSteps takeOver;
+  private final RollbackWatch rollback;
 
   /** Null unless the node is at the second site and has no vote. */
   private @Nullable Mirror mirror;
@@ -60,6 +61,7 @@ public final class Mirroring {
     sources = new Sources(context, feed, site);
     cut = new CutWatch(context, raft, feed, site);
     takeOver = new TakeOverSteps(parts, this::held);
+    rollback = new RollbackWatch(context, raft, feed, site);
     raft.takeSnapshotsIf(index -> mirror == null || mirror.mayJumpTo(index));
     raft.applyOnlyIf(parts.shards::keepsUpWithLog);
     followRole();
@@ -70,6 +72,7 @@ public final class Mirroring {
       switch (message) {
         case PeerMessage.Cut told -> cut.onCut(from, told);
         case PeerMessage.MirrorProgress progress -> site.onProgress(from, progress);
+        case PeerMessage.RolledBack word -> rollback.onRolledBack(from, word);
       }
       if (mirror != null) {
         mirror.onNews();
@@ -96,6 +99,7 @@ public final class Mirroring {
   }
 
   public void tick() {
+    rollback.tick();
     if (feed.ledger().topology().hasMirrors()) {
       takeOver.tick();
       cut.tick();
@@ -137,11 +141,8 @@ public final class Mirroring {
 
   /** In words that follow the node's name. */
   public List<String> waiting() {
-    if (raft.isAheadOfMainSite()) {
-      return List.of(
-          "has commits that the main site has lost, so that site was rolled back and serves old"
-              + " data. Stop it, and run `keelson take-over`. To give those commits up instead,"
-              + " start this node with an empty data folder");
+    if (!rollback.waiting().isEmpty()) {
+      return rollback.waiting();
     } else if (mirror != null && mirror.waits()) {
       return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
     } else if (raft.leader() != 0) {

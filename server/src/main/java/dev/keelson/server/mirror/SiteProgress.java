@@ -79,6 +79,25 @@ final class SiteProgress {
         : null;
   }
 
+  /** For the leader: whether most mirrors of every shard have just shown that they follow it. */
+  boolean hearsMostOf(List<Placement> shards) {
+    return shards.stream()
+        .allMatch(
+            shard ->
+                shard.replicas().isEmpty()
+                    || shard.replicas().stream().filter(node -> confirmation(node) != null).count()
+                        >= shard.majority());
+  }
+
+  /** A report that was meant for this node's last run may be of entries that its disk has lost. */
+  private @Nullable Held confirmation(int node) {
+    return fresh(node) instanceof MirrorProgress progress
+            && progress.held().index() <= raft.lastIndex()
+            && !raft.contradicts(progress.held().index(), progress.held().term())
+        ? progress.held()
+        : null;
+  }
+
   /**
    * The last entry that a majority of every shard's mirrors have just said that they hold. Null if
    * some shard is whole at too few.
@@ -88,8 +107,8 @@ final class SiteProgress {
     for (int shard = 0; shard < shards.size(); shard++) {
       List<Held> whole = new ArrayList<>();
       for (int node : shards.get(shard).replicas()) {
-        if (fresh(node) instanceof MirrorProgress progress && progress.held().has(shard)) {
-          whole.add(progress.held());
+        if (confirmation(node) instanceof Held held && held.has(shard)) {
+          whole.add(held);
         }
       }
       if (whole.size() < shards.get(shard).majority()) {

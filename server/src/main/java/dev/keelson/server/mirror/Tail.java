@@ -189,11 +189,14 @@ final class Tail {
     }
   }
 
-  /** Passes on the next wants that fit in memory. The next entry to apply always fits. */
+  /**
+   * Passes on the next wants that fit in memory, of which a quarter is left to replicas that are
+   * being copied. The next entry to apply always fits.
+   */
   void admit(Consumer<Want> fetcher) {
     while (waitingForRoom.peek() instanceof Want want) {
       if (!want.isEnded()) {
-        boolean fits = admittedBytes < context.tuning().stagedBytes() / 2;
+        boolean fits = admittedBytes < context.tuning().stagedBytes() * 3 / 4;
         if (context.host().diskIsFull() || !(fits || want.entry.equals(unapplied.peek()))) {
           return;
         }

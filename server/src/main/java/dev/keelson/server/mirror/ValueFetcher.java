@@ -153,7 +153,8 @@ final class ValueFetcher {
       int neighbour = sources.neighbourFor(shard, first.want.entry);
       if (neighbour != 0 && queue.askedOfNeighbours < MAX_ASKED_OF_NEIGHBOURS) {
         requests.add(new Request(shard, neighbour, true, REQUEST_BYTES));
-      } else if (neighbour == 0 && window.room() > 0) {
+      } else if (neighbour == 0 && window.room() > 0 && raft.isWithinLeadersLog()) {
+        // A main site that was rolled back would have other values under the same numbers.
         long bytes = Math.min(window.room(), REQUEST_BYTES);
         requests.add(new Request(shard, sources.replicaOf(shard, latest), false, bytes));
       } else {

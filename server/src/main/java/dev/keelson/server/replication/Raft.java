@@ -143,6 +143,14 @@ public final class Raft {
   /** See {@link #isAheadOfMainSite}. */
   private long aheadInEra = -1;
 
+  private int rolledBackLeader;
+
+  /** See {@link #stopInThisEra}. */
+  private long stoppedInEra = -1;
+
+  /** Says whether this node, as an elected leader, may begin to answer. */
+  private BooleanSupplier mayLead = () -> true;
+
   /** Says whether this node may follow a sender into a later era. */
   private IntPredicate joinsTakeOver = _ -> false;
 
@@ -239,7 +247,7 @@ public final class Raft {
 
   /** Whether this node leads and has applied every entry of earlier terms. */
   public boolean isEstablishedLeader() {
-    return leading != null && appliedIndex >= leading.openingIndex();
+    return leading != null && appliedIndex >= leading.openingIndex() && mayLead.getAsBoolean();
   }
 
   /** Whether this node leads and has lately heard a majority. It may go on leading without. */
@@ -366,6 +374,10 @@ public final class Raft {
     takesSnapshot = index;
   }
 
+  public void leadOnlyIf(BooleanSupplier isReady) {
+    mayLead = isReady;
+  }
+
   public void applyOnlyIf(BooleanSupplier isReady) {
     appliesNext = isReady;
   }
@@ -381,11 +393,32 @@ public final class Raft {
   }
 
   /**
-   * Whether this mirror has applied entries that the main site has lost (I10). Any other node would
+   * Whether this mirror has logged entries that the main site has lost (I10). Any other node would
    * halt. This one must hear no peer until a take-over, which can save those entries.
    */
   public boolean isAheadOfMainSite() {
     return aheadInEra >= 0 && aheadInEra == era();
+  }
+
+  /** The leader whose log showed that. */
+  public int rolledBackLeader() {
+    return rolledBackLeader;
+  }
+
+  /** Neither leads, follows nor votes until a restart. It still hears of a take-over. */
+  public void stopInThisEra() {
+    stoppedInEra = era();
+    dropRole();
+  }
+
+  public boolean hasStopped() {
+    return stoppedInEra == era();
+  }
+
+  /** Whether the leader is known to have every entry of this log, and so the same history. */
+  public boolean isWithinLeadersLog() {
+    return following != null
+        && (following.deferred != null || following.matchedIndex() >= log.lastIndex());
   }
 
   /** For a node that is held back. */
@@ -424,7 +457,8 @@ public final class Raft {
 
   /** This node's answer to a quorum read. */
   Present present(long round) {
-    boolean established = leading != null && commitIndex >= leading.openingIndex();
+    boolean established =
+        leading != null && commitIndex >= leading.openingIndex() && mayLead.getAsBoolean();
     return new Present(
         machine.identity(),
         round,
@@ -459,6 +493,7 @@ public final class Raft {
       context.count(Counter.FOREIGN_MESSAGES);
       return;
     } else if (isSuperseded
+        || (hasStopped() && Eras.of(message.term()) <= era())
         || (Eras.of(message.term()) != Eras.of(log.term()) && !crossesEras(from, message))) {
       return;
     }
@@ -646,13 +681,11 @@ public final class Raft {
     Follower follower = follow(from, append.term());
     if (follower == null || follower.deferred != null) {
       return; // A refusal would only bring another snapshot.
-    } else if (isHeldBack
-        && Eras.of(log.lastTerm()) == era() // One that a take-over has left out halts.
-        && follower.contradicts(append, commitIndex)) {
-      aheadInEra = era();
-      dropRole();
+    } else if (guardsWholeLog() && follower.contradicts(append, log.lastIndex())) {
+      stayAheadOf(from);
       return;
     } else if (isHeldBack
+        && isWithinLeadersLog()
         && log.weightBetween(appliedIndex, log.lastIndex()) > RaftLimits.UNAPPLIED_BYTES) {
       return;
     }
@@ -671,6 +704,17 @@ public final class Raft {
     }
   }
 
+  /** All that a mirror has logged was committed. Only a take-over may end its log sooner. */
+  private boolean guardsWholeLog() {
+    return isHeldBack && Eras.of(log.lastTerm()) == era();
+  }
+
+  private void stayAheadOf(int leader) {
+    aheadInEra = era();
+    rolledBackLeader = leader;
+    dropRole();
+  }
+
   private void onInstall(int from, Install install) {
     Follower follower = follow(from, install.term());
     if (follower == null) {
@@ -680,6 +724,10 @@ public final class Raft {
     if (piece.index() > commitIndex
         && !log.holds(piece.index(), piece.term())
         && follower.incoming().add(piece) instanceof LogSnapshot snapshot) {
+      if (guardsWholeLog() && machine.isLostIn(snapshot.state(), unapplied())) {
+        stayAheadOf(from);
+        return;
+      }
       offer(follower, snapshot);
     }
     boolean isLogged = log.holds(piece.index(), piece.term());
@@ -884,6 +932,7 @@ public final class Raft {
   private boolean mayCampaign() {
     return !isOutdated()
         && !isSuperseded
+        && !hasStopped()
         && Eras.of(log.lastTerm()) == Eras.of(log.term())
         && (log.voters().contains(context.node())
             || log.votersAt(commitIndex).contains(context.node()));

@@ -2,6 +2,7 @@ package dev.keelson.server.replication;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What the replicated log drives. */
 public interface StateMachine {
@@ -35,6 +36,11 @@ public interface StateMachine {
 
   /** Captures the present state, to be encoded later on any thread. */
   Supplier<byte[]> capture();
+
+  /** Whether a captured state is known to lack some of this one, or of these later entries. */
+  default boolean isLostIn(byte[] state, Stream<byte[]> entries) {
+    return false;
+  }
 
   /** Replaces the state with a later one. The log still has the entries that it replaces. */
   void restore(byte[] state);

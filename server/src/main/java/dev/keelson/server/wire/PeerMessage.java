@@ -452,6 +452,11 @@ public sealed interface PeerMessage {
   record Cut(long identity, long index, long commit, long logMillis, boolean isReady)
       implements OfMirrors {}
 
+  /** A mirror's word that the main site of this era has lost entries which were committed. */
+  @Tag(213)
+  @Since(FormatVersion.V0_8)
+  record RolledBack(long identity, long era) implements OfMirrors {}
+
   /** The leader's own copy of a {@link Cut}. */
   @Tag(212)
   @Since(FormatVersion.V0_7)
