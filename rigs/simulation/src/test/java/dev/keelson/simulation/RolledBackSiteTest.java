@@ -93,7 +93,8 @@ class RolledBackSiteTest {
             return to <= yard.size()
                 || (!(message instanceof PeerMessage.Relay)
                     && !(message instanceof PeerMessage.Append append
-                        && (!append.entries().isEmpty() || append.previousTerm() == append.term())));
+                        && (!append.entries().isEmpty()
+                            || append.previousTerm() == append.term())));
           }
         });
     yard.forEach(Machine::start);

@@ -1,6 +1,6 @@
 package dev.keelson.server.limits;
 
-/** The pace and the patience of the second site.  */
+/** The pace and the patience of the second site. */
 public final class MirrorLimits {
   /** How long a mirror gathers what it lacks of a shard, before it asks the main site. */
   public static final long FETCH_PERIOD_MICROS = 30_000;

@@ -20,6 +20,9 @@ public final class RaftLimits {
    */
   public static final long UNAPPLIED_BYTES = 3 * APPEND_WINDOW_BYTES;
 
+  /** An order to take over lapses after this long, unless it has led to an election. */
+  public static final long TAKE_OVER_MICROS = 30_000_000;
+
   /** How much of a snapshot is sent ahead of what its receiver has confirmed. */
   public static final int SNAPSHOT_WINDOW_BYTES = 4 << 20;
 

@@ -147,7 +147,7 @@ public final class Mirroring {
       return List.of("keeps the last cut for a take-over, until other mirrors have caught up");
     } else if (raft.leader() != 0) {
       return List.of();
-    } else if (takeOver.hasLeftMainSite()) {
+    } else if (takeOver.hasLeftMainSite() || raft.hasLapsedTakeOver()) {
       return List.of(
           "has left the main site for a take-over that is unfinished. Run `keelson take-over`"
               + " again. To give it up instead, start the node with an empty data folder");

@@ -145,6 +145,9 @@ public final class Raft {
 
   private int rolledBackLeader;
 
+  /** When the last order to take over lapses, on the monotonic clock. */
+  private long orderEndMicros = Long.MIN_VALUE;
+
   /** See {@link #stopInThisEra}. */
   private long stoppedInEra = -1;
 
@@ -444,6 +447,18 @@ public final class Raft {
   public void promise(long term) {
     observe(term);
     vouch();
+    orderEndMicros = context.now() + RaftLimits.TAKE_OVER_MICROS;
+  }
+
+  /**
+   * Whether this log ends with a take-over that has won no election, in the time and the run in
+   * which it was ordered. The operator may have given it up, so this node must halt no other.
+   */
+  public boolean hasLapsedTakeOver() {
+    return era() > 0
+        && context.now() >= orderEndMicros
+        && log.entry(log.lastIndex()).body() instanceof LogEntry.Voters last
+        && last.changes() == Eras.firstVoterChange(era());
   }
 
   /** In the term that a majority has promised, ends the log at an index and names new voters. */
@@ -548,7 +563,7 @@ public final class Raft {
       // A pre-vote is repeated and never given up, so its answers may take any time.
       Election unfinished = election != null && election.isPreVote() ? election : null;
       dropRole();
-      if (unfinished != null) {
+      if (unfinished != null && !hasLapsedTakeOver()) {
         campaign(unfinished);
       } else if (mayCampaign() && hasListened() && !mayHaveBeenReplaced()) {
         long term = log.term() + 1 + (rejoining ? reformingJump : 0);
@@ -615,7 +630,7 @@ public final class Raft {
   private boolean crossesEras(int from, ToLog message) {
     if (message.term() < log.term()) {
       // Until the take-over is in this log it may yet fail, and the old site be all there is.
-      if (Eras.of(log.lastTerm()) > Eras.of(message.term())) {
+      if (Eras.of(log.lastTerm()) > Eras.of(message.term()) && !hasLapsedTakeOver()) {
         acknowledge(from, false, commitIndex);
       }
       return false;
@@ -933,6 +948,7 @@ public final class Raft {
     return !isOutdated()
         && !isSuperseded
         && !hasStopped()
+        && !hasLapsedTakeOver()
         && Eras.of(log.lastTerm()) == Eras.of(log.term())
         && (log.voters().contains(context.node())
             || log.votersAt(commitIndex).contains(context.node()));

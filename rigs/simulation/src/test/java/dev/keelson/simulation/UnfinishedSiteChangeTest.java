@@ -1,0 +1,79 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.World;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A take-over or a switch-over that stops midway. */
+class UnfinishedSiteChangeTest {
+  private final Scene scene = new Scene(cluster -> cluster.found(3, 2, 3));
+  private final World world = scene.world;
+  private final Cluster cluster = scene.cluster;
+  private final TwoSites sites = new TwoSites(cluster, 80 * MILLIS);
+  private final List<Machine> yard = sites.main();
+  private final User ann = scene.connectAnywhere();
+  private final long counter = ann.create(1)[0];
+
+  @BeforeEach
+  void addSecondSite() {
+    LongStream.range(0, 3).forEach(_ -> sites.addMirror());
+    sites.awaitMirrored();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCandidateOfATakeOverThatWasGivenUpHaltsNobodyWhenItReturns(boolean restarts) {
+    int[] isolated = {0};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (isolated[0] == 0 && from > yard.size() && message instanceof PeerMessage.AskVote) {
+              isolated[0] = from;
+            }
+            return from == to || (from != isolated[0] && to != isolated[0]);
+          }
+        });
+    yard.forEach(Machine::crash);
+    assertThat(sites.startTakeOver(cluster.addWorkstation(), sites.second()).get())
+        .isInstanceOf(TakeOverPlan.Ready.class);
+    scene.await("a candidate", () -> isolated[0] != 0);
+    Machine candidate = cluster.machine(isolated[0]);
+    for (Machine mirror : sites.second()) {
+      if (!mirror.equals(candidate)) {
+        mirror.replaceDisk(new Disk());
+        mirror.start();
+      }
+    }
+    yard.forEach(Machine::start);
+    ann.increment(counter);
+
+    if (restarts) {
+      candidate.crash();
+      candidate.start();
+    } else {
+      world.run(60 * SECONDS);
+    }
+    isolated[0] = -1;
+    world.run(10 * SECONDS);
+
+    assertThat(yard).allMatch(Machine::isUp);
+    ann.increment(counter);
+    assertThat(ann.read(counter)).isEqualTo(2);
+    assertThat(candidate.status().waiting().getFirst()).contains("take-over that is unfinished");
+  }
+}
