@@ -23,6 +23,8 @@ The fields that carry those facts are not `droppable`, so a path that misses bot
 | `NodeStatus.mirrors`, `Popular.gapMillis`, loads and delays | Shown, or hints |
 | Those of 0.6.0 | No older protocol is spoken |
 
+`keelson check` reports members and index nodes outside their table's area, and `area copy` mends them (`AreaPlacementTest`).
+
 **Not chosen.** Holding the greeting back until the node has caught up would keep `status` from a node without a quorum, and would not help at `upgrade finish`.
 
 **Cost.** At `upgrade finish` every new client connects again once. Clients of 0.6.0 stop working when the first area or mirror is added. A node that still runs 0.7.0 keeps the bug.

@@ -1,6 +1,6 @@
 # Areas are sets of shards
 
-This holds. [The manual](../../docs/operate/areas.md) has the rules.
+This holds, but [an edit records its objects' areas](an-edit-names-its-areas.md) and a group's seals follow its edits. [The manual](../../docs/operate/areas.md) has the rules.
 
 ## The problem
 

@@ -156,10 +156,11 @@ public record ClientOptions(
   }
 
   /**
-   * Names the area for new objects that have no neighbour, for copies and imports, and for all that
-   * offline edits create. Without it, such an object goes to the area that its transaction changes.
-   * That is refused if it changes several, or an area and also something outside. An edit or an
-   * open transaction cannot be run again, so it must have read mostly that area before it creates.
+   * Names the area for new objects that have no neighbour, for copies and imports, and for the
+   * spare ids of offline edits. Without it, such an object goes to the area that its transaction
+   * changes. That is refused if it changes several, or an area and also something outside. An edit
+   * or an open transaction cannot be run again, so it must have read mostly that area before it
+   * creates.
    */
   public ClientOptions withArea(String area) {
     return new ClientOptions(

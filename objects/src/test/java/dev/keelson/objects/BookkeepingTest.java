@@ -79,7 +79,10 @@ class BookkeepingTest {
     History.Change chunk = chunkOf(db.history().newest(), "weigh");
     byte[] stored = Objects.requireNonNull(chunk.after());
     int start = HEADER_BYTES + 2; // A step of a later format begins with 0 and that format.
-    Step step = Codec.of(Step.class).decode(Input.ofOwn(stored, start, stored.length - start));
+    Step step =
+        Codec.of(Step.class)
+            .at(FormatVersion.V0_7)
+            .decode(Input.ofOwn(stored, start, stored.length - start));
     Output earlier = new Output();
     earlier.append(stored, 0, HEADER_BYTES);
     Codec<Step> first = Codec.of(Step.class).at(FormatVersion.V0_5);

@@ -2,6 +2,8 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.WriteGuard;
 import dev.keelson.client.internal.txn.Writer;
@@ -10,6 +12,8 @@ import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.StoredAlternative;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +24,8 @@ import java.util.stream.LongStream;
 
 /**
  * A file's alternatives. Their edits are stored piece by piece while the imported objects are still
- * out of everyone's reach, so the import's last transaction only has to name them.
+ * out of everyone's reach, so the import's last transaction only has to name them. Nothing of them
+ * is stored among those objects, which may be in an area.
  */
 final class ImportedAlternatives {
   private record Stored(String name, String writer, int edits, long[] chunks) {}
@@ -40,6 +45,26 @@ final class ImportedAlternatives {
     this.graph = graph;
     this.ids = ids;
     this.journal = journal;
+  }
+
+  /** Whether a root of the file leads to an alternative, or to their directory. */
+  static boolean isTheirs(String root) {
+    return root.equals(ReservedRoots.ALTERNATIVES) || root.startsWith(AlternativeLine.ROOT);
+  }
+
+  /** The objects of the graph that hold them. */
+  LongSet objects() {
+    LongSet objects = new LongOpenHashSet();
+    graph
+        .roots()
+        .forEach(
+            (root, object) -> {
+              if (isTheirs(root)) {
+                objects.addAll(
+                    root.startsWith(AlternativeLine.ROOT) ? partsFrom(object) : List.of(object));
+              }
+            });
+    return objects;
   }
 
   /**
@@ -67,7 +92,6 @@ final class ImportedAlternatives {
     var line =
         AlternativeLine.decode(
             parts.stream().map(part -> graph.bytes(part, ids)).toList(), graph.line(first));
-    parts.forEach(part -> delete(ids.applyAsLong(part)));
     List<Step.Edit> edits =
         client.read(view -> line.edits().renumbered(view, line.references(), CanonicalValues::of));
     long[] chunks =
@@ -100,6 +124,13 @@ final class ImportedAlternatives {
 
   void addIn(Transaction tx) {
     renamed.clear();
+    // The file's directory has only names, so it must not displace the database's own.
+    Long directory = graph.roots().get(ReservedRoots.ALTERNATIVES);
+    if (directory != null && tx.root(ReservedRoots.ALTERNATIVES).isEmpty()) {
+      tx.setRoot(
+          ReservedRoots.ALTERNATIVES,
+          tx.createApart(graph.bytes(directory, ids), AreaChoice.OUTSIDE));
+    }
     for (Stored each : stored) {
       String name =
           client

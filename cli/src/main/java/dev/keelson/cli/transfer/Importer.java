@@ -18,7 +18,6 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,13 +106,12 @@ public final class Importer {
   /** Whether each root still leads to the object that this import gave it. */
   private boolean rootsStand(View view, ImportJournal journal, Graph graph, Layout layout) {
     PageRuns pages = journal.pages(view);
-    if (pages.size() < layout.batches()) {
+    if (pages.size() < layout.batches() || !isInArea(pages, layout)) {
       return false;
     }
     Loader loader = new Loader(graph, layout, pages, journal, reporter);
     return graph.roots().entrySet().stream()
-        .filter(root -> !root.getKey().equals(ReservedRoots.ALTERNATIVES))
-        .filter(root -> !root.getKey().startsWith(AlternativeLine.ROOT))
+        .filter(root -> !ImportedAlternatives.isTheirs(root.getKey()))
         .allMatch(root -> view.root(root.getKey()).orElse(0) == loader.idOf(root.getValue()));
   }
 
@@ -138,24 +136,22 @@ public final class Importer {
             "Resuming the unfinished import of this file after %,d objects."
                 .formatted(layout.startOf(stored)));
       }
-      load(loader, stored, layout.batches());
       var carried = new ImportedAlternatives((Client) database, graph, loader::idOf, journal);
+      loader.leaveOut(carried.objects());
+      load(loader, stored, layout.batches());
       carried.store(layout.batches(), reporter);
       complete = true;
       journal.complete(
           tx -> {
             checkRootsAreFree(tx, graph);
-            // The file's directory has only names, so it must not displace the database's own.
-            OptionalLong alternatives = tx.root(ReservedRoots.ALTERNATIVES);
             graph
                 .roots()
                 .forEach(
                     (name, object) -> {
-                      if (!name.startsWith(AlternativeLine.ROOT)) {
+                      if (!ImportedAlternatives.isTheirs(name)) {
                         tx.setRoot(name, loader.idOf(object));
                       }
                     });
-            alternatives.ifPresent(id -> tx.setRoot(ReservedRoots.ALTERNATIVES, id));
             carried.addIn(tx);
             tx.setMessage("Set the roots of an import");
           });
@@ -194,13 +190,25 @@ public final class Importer {
         notes.accept(
             "Another import is unfinished. Unless it is still running, run it again, or run `keelson discard-import %s`."
                 .formatted(other.root()));
-      } else if (database.<PageRuns>read(other::pages).size() >= layout.batches()) {
+      } else if (database.<PageRuns>read(other::pages).size() < layout.batches()) {
+        other.remove(reporter);
+      } else if (isInArea(database.read(other::pages), layout)) {
         found = other;
       } else {
+        notes.accept(
+            "This file's unfinished import is in another area. Deleting that, to start again.");
         other.remove(reporter);
       }
     }
     return found;
+  }
+
+  private boolean isInArea(PageRuns pages, Layout layout) {
+    return pages
+        .firsts()
+        .longStream()
+        .limit(layout.batches())
+        .allMatch(((Client) database)::isInItsArea);
   }
 
   private void load(Loader loader, int first, int end) {
@@ -287,10 +295,7 @@ public final class Importer {
 
   private void checkRootsAreFree(View view, Graph graph) {
     for (String name : graph.roots().keySet()) {
-      if (!replaceRoots
-          && !name.equals(ReservedRoots.ALTERNATIVES)
-          && !name.startsWith(AlternativeLine.ROOT)
-          && view.root(name).isPresent()) {
+      if (!replaceRoots && !ImportedAlternatives.isTheirs(name) && view.root(name).isPresent()) {
         throw new CommandException(
             "The root \"" + name + "\" exists. Rename it in the file, or give --replace-roots.");
       }

@@ -11,6 +11,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -51,6 +52,7 @@ final class Loader {
   private final LongList unsaved = new LongArrayList();
 
   private int stored;
+  private LongSet leftOut = LongSet.of();
 
   Loader(Graph graph, Layout layout, PageRuns pages, ImportJournal journal, Reporter reporter) {
     this.graph = graph;
@@ -86,6 +88,15 @@ final class Loader {
       pages.add(page, layout.pagesOf(batch));
     }
     return pages;
+  }
+
+  /** These objects of the graph are not stored. */
+  void leaveOut(LongSet objects) {
+    leftOut = objects;
+  }
+
+  private boolean isToBeStored(long object) {
+    return graph.kind(object) != Graph.Kind.DELETED && !leftOut.contains(object);
   }
 
   /** Stores the batches from this one on. */
@@ -141,7 +152,7 @@ final class Loader {
     return graph.roots().entrySet().stream()
             .anyMatch(root -> view.root(root.getKey()).orElse(0) == idOf(root.getValue()))
         || LongStream.range(0, graph.size())
-            .filter(object -> graph.kind(object) != Graph.Kind.DELETED)
+            .filter(this::isToBeStored)
             .limit(1)
             .anyMatch(object -> view.get(idOf(object)) != null);
   }
@@ -168,7 +179,7 @@ final class Loader {
     List<Write> writes = new ArrayList<>();
     for (long at = layout.startOf(batch); at < layout.startOf(batch + 1); at++) {
       long object = layout.objectAt(at);
-      if (graph.kind(object) != Graph.Kind.DELETED) {
+      if (isToBeStored(object)) {
         writes.add(new Write(idOf(object), Write.Kind.BLIND, graph.bytes(object, this::idOf)));
       }
     }

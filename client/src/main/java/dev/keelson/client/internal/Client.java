@@ -34,6 +34,7 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.session.StackHeadroom;
 import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.table.TableHook;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Checkouts;
@@ -54,6 +55,7 @@ import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.WriterClaims;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -510,12 +512,19 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   }
 
   @Override
+  public String area() {
+    return transactions.homeArea(cache());
+  }
+
+  /** Whether a page that an earlier run was handed is one that {@link #allocate} could give. */
+  public boolean isInItsArea(long page) {
+    return AreaChoice.liesIn(cache().rights(), Ids.of(page, 0), area());
+  }
+
+  @Override
   public long allocate(int pages, long bytes) {
     return new Caller(session, timeoutNanos)
-        .call(
-            cache(),
-            new Request.Allocate(0, pages, bytes, transactions.homeArea(cache())),
-            Reply.Allocated.class)
+        .call(cache(), new Request.Allocate(0, pages, bytes, area()), Reply.Allocated.class)
         .firstPage();
   }
 

@@ -48,6 +48,8 @@ public final class RequestRights {
       case Request.Reserve reserve ->
           first(check(reserve.exclusive(), Right.WRITE), check(reserve.shared(), Right.READ));
       case Request.Lock lock -> check(lock.objects(), Right.WRITE);
+      // Such bytes open shards, for a load that could never get its root.
+      case Request.Allocate allocate when allocate.bytes() > 0 -> denial("copy or import");
       case Request.Allocate allocate ->
           rights.writableAreas().contains(allocate.area())
               ? null

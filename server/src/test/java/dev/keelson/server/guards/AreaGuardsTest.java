@@ -103,6 +103,7 @@ class AreaGuardsTest {
     assertRefused(member.ask(member.transaction(put(catalogue, "x"))), Reason.DENIED);
     assertRefused(member.ask(member.locking(1, catalogue)), Reason.DENIED);
     assertRefused(member.ask(new Request.Allocate(0, 1, 0, "catalogue")), Reason.DENIED);
+    assertRefused(member.ask(new Request.Allocate(0, 1, 1 << 20, "ship")), Reason.DENIED);
     long root = Ids.of(Ids.ROOT_PAGE, 0);
     assertThat(member.fetch(member.through, pageOf(root))).hasSize(1);
     assertRefused(member.ask(member.transaction(put(root, "x"))), Reason.DENIED);

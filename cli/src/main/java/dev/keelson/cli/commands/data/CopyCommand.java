@@ -93,7 +93,7 @@ public final class CopyCommand extends Subcommand {
 
   private void checkNothingIsStranded(Snapshot view, Copier.Shared kept) {
     Optional<Copier.Reference> found =
-        leavesReferences ? Optional.empty() : Copier.findReferenceInto(view, root, kept);
+        leavesReferences ? Optional.empty() : Copier.findReferenceInto(view, root, kept, area);
     if (found.isPresent()) {
       throw new CommandException(
           ("Nothing was copied. The root %s leads to object %d, which would be copied, and would"

@@ -9,6 +9,7 @@ import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
@@ -104,7 +105,10 @@ public final class Cache {
   /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
   public volatile long origin;
 
-  private volatile Rights rights = Rights.FULL;
+  private volatile @Nullable Rights rights;
+
+  /** Those of the run that saved the cache file, or null if they cannot be read. */
+  private volatile @Nullable Rights remembered = Rights.FULL;
 
   public Cache(long budgetBytes) {
     this(budgetBytes, ValueFormat.OPAQUE, () -> false);
@@ -181,7 +185,27 @@ public final class Cache {
 
   /** As the cluster last told them. Needs no lock. */
   public Rights rights() {
+    return Objects.requireNonNullElse(rights, Rights.FULL);
+  }
+
+  /** Null until the cluster has told them. */
+  public @Nullable Rights toldRights() {
     return rights;
+  }
+
+  /** Like {@link #rights}, but an earlier run's until then. They only place new objects. */
+  public Rights knownRights() {
+    Rights told = rights;
+    return told != null ? told : Objects.requireNonNullElse(remembered, Rights.FULL);
+  }
+
+  /** Whether {@link #knownRights} tells the area of each cached page. */
+  public boolean knowsAreas() {
+    return rights != null || remembered != null;
+  }
+
+  public void remember(@Nullable Rights earlier) {
+    remembered = earlier;
   }
 
   /** Erases the pages that these do not allow. None of those may be tracked. */

@@ -57,6 +57,7 @@ public final class CacheFile implements Session.Participant {
   private final FileClaim claim;
   private final PageLog log;
   private final OwnCommitNote ownCommit;
+  private final AreasFile areas;
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
   private final CacheLoader loader;
@@ -106,6 +107,7 @@ public final class CacheFile implements Session.Participant {
     this.log = new PageLog(path, saving.budget);
     this.savedEarliestView = log.earliestView();
     this.ownCommit = new OwnCommitNote(path);
+    this.areas = new AreasFile(path);
     this.ownWorkSaver =
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
@@ -334,6 +336,7 @@ public final class CacheFile implements Session.Participant {
     if (ownCommit.isOfOtherHistory()) {
       startAfresh(saving);
     }
+    saving.remember(areas.read());
     loader.restorePicture(saving, ownCommit);
     loader.begin(saving, atOnce);
     upkeep.start();
@@ -412,11 +415,13 @@ public final class CacheFile implements Session.Participant {
     if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, occasion))
         instanceof Save save) {
       try {
+        areas.update(cache.toldRights());
         write(save);
       } finally {
         session.runInOrder(save::end);
       }
     }
+    areas.update(cache.toldRights());
     if (occasion == Occasion.OWN_WORK) {
       log.sync();
     } else if (wasLastSaveComplete && mustCompact) {

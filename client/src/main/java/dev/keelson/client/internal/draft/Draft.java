@@ -12,6 +12,7 @@ import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
@@ -79,8 +80,8 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     /** Precedes the first read of a hot object, and tells whether the cache has moved. */
     boolean reserveForHotRead(long id);
 
-    /** An id for an object that is created offline. */
-    long spareId();
+    /** An id for an object that is created offline, in this area. */
+    long spareId(String area);
 
     /** See {@link Footprint#newestRead}, for the earlier edits. */
     long newestRead();
@@ -327,6 +328,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
         () -> {
           checkOpen();
           host.changeRoot(name, id);
+          AreaChoice.onChanging(this, AreaChoice.OUTSIDE);
         });
   }
 
@@ -437,12 +439,13 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
       }
       long id = key == null ? 0 : host.formerId(key);
       if (cached != null) {
-        id = host.spareId();
-        areas().onSpareId(id, near);
+        id = host.spareId(areas().areaNear(near));
+        areas().onReusing(id, near);
         createAtSpare(id, value);
       } else if (id == 0) {
         id = fresh.getAsLong();
       } else {
+        areas().onReusing(id, near);
         createAt(id, value);
       }
       if (key != null) {

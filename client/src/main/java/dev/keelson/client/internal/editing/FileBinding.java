@@ -2,9 +2,11 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.work.Step;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +96,16 @@ final class FileBinding {
     }
     long epoch = state.position().epoch();
     Lineage lineage = Lineage.ask(state.shared, state.log.cache);
-    return log.newIds().allMatch(lineage::hasPageOf)
-        && lineage.takenByAreas(log).pageCount() == 0
+    return log.edits().stream().allMatch(edit -> idsStand(edit, lineage))
         && (stored.stream().allMatch(each -> each.epoch() == epoch)
+            || lineage.rights().isRestricted() // It adopts no seals.
             || !state.shared.runner.read(log.cache, view -> Seals.haveMoved(view, log)));
+  }
+
+  private static boolean idsStand(RecordedEdit edit, Lineage lineage) {
+    return !lineage.hasLostSeal(edit)
+        && LongStream.of(edit.objects.created().toArray())
+            .noneMatch(id -> lineage.mustMove(edit, id));
   }
 
   private boolean isInHistory(Step.Position stored) {

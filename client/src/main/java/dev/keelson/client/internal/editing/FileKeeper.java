@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.InDoubtException;
@@ -8,7 +9,6 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.editing.StoredSteps.Change;
@@ -25,11 +25,10 @@ import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.SparePages;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.WorkFile;
-import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Reply;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,20 +44,10 @@ final class FileKeeper implements Keeper {
   private final StoredSteps steps;
   private final FileBinding binding;
   private final SparePages sparePages;
+  private final SealChoice seals;
 
-  /** The file's own pages. It takes only seals from them, which its copies may share. */
-  private long sealPage;
-
-  private long sealEnd;
-
-  /** Whether this run has fetched those pages. */
-  private boolean ownsSeals;
-
-  /** See {@link Step.Evidence#run}. It is above all ids, and leaves room for serial numbers. */
-  private long run;
-
-  /** That of all new edits until the next save, or 0 if none has been chosen. */
-  private long seal;
+  /** Why the edits could not be carried over to the present history, or empty. */
+  private volatile String obstacle = "";
 
   private boolean hasStoredEdits;
   private volatile Step.@Nullable Saving saving;
@@ -71,6 +60,7 @@ final class FileKeeper implements Keeper {
     Replay replay = new Replay(state);
     file = WorkFile.open(path, replay);
     steps = new StoredSteps(state, file, this::toStep);
+    seals = new SealChoice(state, sparePages, () -> steps.write(Change.NONE));
     Step last = replay.last();
     binding = new FileBinding(state, last);
 
@@ -88,8 +78,8 @@ final class FileKeeper implements Keeper {
     state.shownVersions.trackChanges();
     state.shownEntries.trackChanges();
     if (last != null) {
-      sealPage = last.sparePage();
-      sealEnd = last.spareEnd();
+      seals.page = last.sparePage();
+      seals.end = last.spareEnd();
       if (last.saving() instanceof Step.Saving interrupted) {
         saving = interrupted;
         state.lastSave = SaveAttempt.interrupted(state.log, interrupted);
@@ -111,7 +101,8 @@ final class FileKeeper implements Keeper {
     } catch (UnavailableException
         | OverloadedException
         | InDoubtException
-        | DatabaseReplacedException e) {
+        | DatabaseReplacedException
+        | AccessDeniedException e) {
       LOG.log(System.Logger.Level.DEBUG, "The next call that needs the cluster will try again", e);
     }
     state.log.edits().forEach(edit -> edit.objects.created().forEach(state.takenIds::watch));
@@ -133,8 +124,8 @@ final class FileKeeper implements Keeper {
       throw new DatabaseReplacedException(
           ("The edits in %s were made in another database, or before this one was restored. After a"
                   + " restore and its promotion, close the session and open it again online. Otherwise they"
-                  + " can only be listed and discarded here.")
-              .formatted(file.path()));
+                  + " can only be listed and discarded here.%s")
+              .formatted(file.path(), obstacle));
     }
   }
 
@@ -163,25 +154,15 @@ final class FileKeeper implements Keeper {
   @Override
   public void prepareEdit(boolean isOnline) {
     moveIfEmpty(isOnline);
-    Cache cache = state.log.cache;
-    boolean needsSeals = !ownsSeals || sealEnd - sealPage < SparePages.PAGES / 2;
-    if (isOnline && (needsSeals || sparePages.needsRefill(cache))) {
+    if (isOnline) {
       binding.learnOrigin();
-      Reply.Allocated pages = shared.allocate(cache, 2 * SparePages.PAGES);
-      sealPage = pages.firstPage();
-      sealEnd = sealPage + pages.pages() / 2;
-      sparePages.refill(cache, sealEnd, sealPage + pages.pages());
-      if (!ownsSeals) {
-        state.spareIds.clear(); // Its page is an earlier run's.
-      }
-      ownsSeals = true;
-      steps.write(Change.NONE);
     }
+    seals.prepare(isOnline);
   }
 
   @Override
-  public long takeSparePage() {
-    return sparePages.take(state.log.cache);
+  public long takeSparePage(String area) {
+    return sparePages.take(state.log.cache, area);
   }
 
   @Override
@@ -189,39 +170,19 @@ final class FileKeeper implements Keeper {
     state.takenIds.watch(id);
   }
 
-  /** The file says first that the page is used, so that no later run takes its seal again. */
-  private long takeSeal() {
-    long page = 0;
-    if (sealPage != sealEnd) {
-      page = sealPage++;
-      steps.write(Change.NONE);
-    }
-    return Ids.of(state.spareIds.orAnyPage(page), 0);
-  }
-
   @Override
-  public long seal() {
-    if (seal == 0) {
-      run = (shared.session.platform.randomLong() >>> 2) | (1L << 61);
-      // A copy that release 0.5.0 saves would take all edits with its seal for saved.
-      boolean hasRoom = state.log.size.hasRoomForSeals(state.log.seals.size() + 1);
-      seal =
-          state.log.edits().reversed().stream()
-              .filter(edit -> edit.evidence.run() != 0 || !hasRoom)
-              .map(edit -> edit.evidence.seal())
-              .findFirst()
-              .orElseGet(this::takeSeal);
-    }
-    return seal;
+  public long seal(LongStream changed) {
+    return seals.sealFor(changed);
   }
 
   @Override
   public Step.Evidence evidence(Footprint objects, EditLog log, long editSeal) {
     return new Step.Evidence(
         editSeal,
-        run,
+        seals.runOf(editSeal),
         Evidences.bases(shared.session, objects, log),
-        Evidences.digests(shared.session, log.cache, objects));
+        Evidences.digests(shared.session, log.cache, objects),
+        Evidences.areas(log.cache, objects));
   }
 
   @Override
@@ -251,6 +212,11 @@ final class FileKeeper implements Keeper {
   }
 
   @Override
+  public void prepareSave() {
+    seals.replaceForbidden();
+  }
+
+  @Override
   public void beginSave(Tx tx) {
     moveIfEmpty(true);
   }
@@ -263,7 +229,12 @@ final class FileKeeper implements Keeper {
     }
     Step.Saving noted = saving;
     if (noted == null) {
-      noted = new Step.Saving(shared.takeEmptyPage(tx.cache), tx.snapshot());
+      LongStream changed =
+          LongStream.concat(
+              state.log.seals.stream().mapToLong(seal -> seal),
+              LongStream.of(tx.writtenIds().toArray()));
+      long page = shared.takeEmptyPage(tx.cache, seals.areaBeside(changed));
+      noted = new Step.Saving(page, tx.snapshot());
       saving = noted;
       steps.write(Change.NONE);
     } else if (file.isUncertain()) {
@@ -278,9 +249,16 @@ final class FileKeeper implements Keeper {
   public Outcome decide(SaveAttempt save) {
     Step.Saving asked = saving;
     // Once another thread has decided it, the page may be that of a later save.
-    return asked == null || !save.isUndecided() || binding.isForeign(true)
-        ? new Outcome.Unknown()
-        : IdempotencyKeys.decide(shared, state.log.cache, asked);
+    if (asked == null || !save.isUndecided() || binding.isForeign(true)) {
+      return new Outcome.Unknown();
+    }
+    EditLog log = state.log;
+    if (!log.cache.rights().mayWrite(asked.page())) {
+      state.readIndex();
+    }
+    return log.cache.rights().mayWrite(asked.page())
+        ? IdempotencyKeys.decide(shared, log.cache, asked)
+        : shared.runner.read(log.cache, view -> IdempotencyKeys.lookUp(view, log, asked));
   }
 
   @Override
@@ -295,7 +273,9 @@ final class FileKeeper implements Keeper {
     if (saving != null || isSaved) {
       saving = null;
       hasStoredEdits &= !isSaved;
-      seal = isSaved ? 0 : seal;
+      if (isSaved) {
+        seals.forget();
+      }
       tryTo(() -> steps.write(isSaved ? Change.CLEARING : Change.NONE));
     }
   }
@@ -352,7 +332,13 @@ final class FileKeeper implements Keeper {
       return;
     }
     SessionRebase rebase = new SessionRebase(state, state.log.cache);
-    EditLog next = rebase.ofFile(binding.identity() != lineage.database().identity());
+    EditLog next;
+    try {
+      next = rebase.ofFile(binding.identity() != lineage.database().identity());
+    } catch (DatabaseReplacedException | AccessDeniedException e) {
+      obstacle = " " + e.getMessage();
+      throw e;
+    }
     long saved =
         saving instanceof Step.Saving interrupted
             ? shared.runner.read(next.cache, view -> Seals.versionOfSave(view, next, interrupted))
@@ -372,8 +358,9 @@ final class FileKeeper implements Keeper {
 
   private void leaveOtherHistory() {
     binding.moveToPresent();
-    sealPage = sealEnd;
-    seal = 0;
+    seals.page = seals.end;
+    seals.forget();
+    obstacle = "";
     saving = null;
     state.spareIds.clear();
   }
@@ -383,6 +370,6 @@ final class FileKeeper implements Keeper {
         new Step.Shown(
             state.shownVersions.takeChanges(change.isWhole()),
             state.shownEntries.takeChanges(change.isWhole()));
-    return change.toStep(binding.basis(), binding.origin(), sealPage, sealEnd, saving, shown);
+    return change.toStep(binding.basis(), binding.origin(), seals.page, seals.end, saving, shown);
   }
 }

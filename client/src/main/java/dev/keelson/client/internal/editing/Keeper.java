@@ -9,6 +9,7 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
+import java.util.stream.LongStream;
 
 /**
  * Keeps a session beyond its process. The defaults are for one that lives in memory alone. Callers
@@ -50,15 +51,15 @@ interface Keeper {
   default void prepareEdit(boolean isOnline) {}
 
   /** An empty page for new ids that needs no cluster, or 0. */
-  default long takeSparePage() {
+  default long takeSparePage(String area) {
     return 0;
   }
 
   /** Is told of each id that is given out offline. */
   default void onSpareId(long id) {}
 
-  /** See {@link Step.Evidence#seal}. */
-  default long seal() {
+  /** See {@link Step.Evidence#seal}. It is for an edit that changes these objects. */
+  default long seal(LongStream changed) {
     return 0;
   }
 

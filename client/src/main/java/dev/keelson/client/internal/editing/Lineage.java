@@ -1,26 +1,27 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import java.util.HashMap;
+import dev.keelson.protocol.Rights;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What a database was restored from, and which ids it can store, as its gateway describes it. */
-record Lineage(Reply.Described database) {
+record Lineage(Reply.Described database, Rights rights) {
   private static final Pattern SOURCE = Pattern.compile("database (\\p{XDigit}{16}) as of commit");
+
+  Lineage(Reply.Described database) {
+    this(database, database.scope().rights());
+  }
 
   static Lineage ask(Transactions shared, Cache cache) {
     Caller caller = new Caller(shared.session, shared.fetcher.newDeadline());
@@ -50,28 +51,48 @@ record Lineage(Reply.Described database) {
   }
 
   /**
-   * The new objects whose shard a restore or a take-over has lost, and whose number an area has got
-   * since. Both leap over commit numbers, so that shard was opened far later than the edit was
-   * made.
+   * The area that one of an edit's objects is meant for. Without a record it is that of its shard,
+   * unless that was lost, and then none.
    */
-  PageMasks takenByAreas(EditLog log) {
-    PageMasks taken = new PageMasks();
-    Map<Integer, Long> openedAt = new HashMap<>();
-    database
-        .scope()
-        .areas()
-        .all()
-        .forEach(
-            area -> area.opened().forEach(shard -> openedAt.put(shard.number(), shard.openedAt())));
-    for (RecordedEdit edit : openedAt.isEmpty() ? List.<RecordedEdit>of() : log.edits()) {
-      long farLater = edit.objects.snapshot() + Limits.COMMITS_SINCE_BACKUP / 2;
-      LongStream.concat(
-              LongStream.of(edit.objects.created().toArray()),
-              edit.creations.byKey().values().stream().mapToLong(id -> id))
-          .filter(id -> openedAt.getOrDefault(Ids.shard(id), 0L) > farLater)
-          .forEach(taken::add);
+  String areaOf(RecordedEdit edit, long id) {
+    if (edit.evidence.areaOf(id) instanceof String recorded) {
+      return recorded;
     }
-    return taken;
+    return isReopened(edit, id) ? Rights.NO_AREA : rights.areaOf(Ids.shard(id));
+  }
+
+  /**
+   * Whether such an object needs another id. A group cannot tell that of an area which it may not
+   * write, and cannot save it there either.
+   */
+  boolean mustMove(RecordedEdit edit, long id) {
+    String meant = areaOf(edit, id);
+    return !(hasPageOf(id) && AreaChoice.liesIn(rights, id, meant))
+        && (!rights.isRestricted() || mayCreateIn(meant));
+  }
+
+  /** The same for an edit's seal. */
+  boolean hasLostSeal(RecordedEdit edit) {
+    long seal = edit.evidence.seal();
+    return seal != 0
+        && rights.mayWrite(Ids.page(seal))
+        && (!hasPageOf(seal) || isReopened(edit, seal));
+  }
+
+  boolean mayCreateIn(String area) {
+    return area.isEmpty() ? !rights.isRestricted() : rights.writableAreas().contains(area);
+  }
+
+  /**
+   * Whether a restore or a take-over has lost the id's shard, whose number an area has got since.
+   * Both leap over commit numbers, so that shard was opened far later than the edit was made.
+   */
+  private boolean isReopened(RecordedEdit edit, long id) {
+    long farLater = edit.objects.snapshot() + Limits.COMMITS_SINCE_BACKUP / 2;
+    String area = rights.areaOf(Ids.shard(id));
+    return !area.isEmpty()
+        && rights.areas().named(area).orElseThrow().opened().stream()
+            .anyMatch(shard -> shard.number() == Ids.shard(id) && shard.openedAt() > farLater);
   }
 
   /** Whether the id's page has been handed out or skipped, so that nobody will be given it. */

@@ -40,7 +40,12 @@ final class MemoryKeeper implements Keeper {
 
   @Override
   public Step.Evidence evidence(Footprint objects, EditLog log, long seal) {
-    return new Step.Evidence(0, 0, List.of(), Evidences.digests(session, log.cache, objects));
+    return new Step.Evidence(
+        0,
+        0,
+        List.of(),
+        Evidences.digests(session, log.cache, objects),
+        Evidences.areas(log.cache, objects));
   }
 
   @Override

@@ -124,8 +124,9 @@ final class Saver {
 
   private long commit(@Nullable Consumer<Transaction> last) {
     state.keeper.checkWritable();
-    state.keeper.prepareSave();
     state.keeper.verify(true);
+    SavedAreas.check(state);
+    state.keeper.prepareSave();
     if (last != null) {
       state.takenIds.check();
     }
@@ -182,6 +183,7 @@ final class Saver {
     changes.applyIn(tx);
     if (last != null) {
       last.accept(tx);
+      tx.checkAreas();
       Changes additions = TableHook.of(tx).takeLateWrites();
       additions
           .entries()

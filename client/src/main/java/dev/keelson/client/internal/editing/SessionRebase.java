@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -13,6 +14,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Rights;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +23,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -37,6 +39,7 @@ final class SessionRebase {
   private final Transactions shared;
   private final EditLog old;
   private final Cache present;
+  private final ToLongFunction<String> unusedIds;
 
   /** The ids that the rebase has replaced by others. */
   final PageMasks formerIds = new PageMasks();
@@ -46,6 +49,7 @@ final class SessionRebase {
     this.present = present;
     shared = state.shared;
     old = state.log;
+    unusedIds = SpareIds.fromCluster(shared, present);
   }
 
   /**
@@ -55,36 +59,60 @@ final class SessionRebase {
    */
   EditLog ofFile(boolean isRestored) {
     Lineage lineage = skipLostPages();
-    LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
+    Map<Long, String> moves = findMoves(lineage);
+    Set<Long> lostSeals =
+        old.edits().stream()
+            .filter(lineage::hasLostSeal)
+            .map(edit -> edit.evidence.seal())
+            .collect(Collectors.toSet());
     catchUp();
-    Function<RecordedEdit, Long> seals =
-        present.rights().isRestricted()
-            ? Seals.keep(old, lineage::hasPageOf)
-            : shared
-                .runner
-                .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
-                .value();
+    boolean isGroups = lineage.rights().isRestricted();
+    Function<RecordedEdit, Long> seals = isGroups ? replace(lostSeals) : adopt(lostSeals);
     // A save by release 0.5.0 leaves no record in a backup.
     return revise(
-        lineage,
-        edit -> isRestored && edit.evidence.run() == 0,
+        moves,
+        edit ->
+            (isRestored && edit.evidence.run() == 0)
+                || (isGroups && lostSeals.contains(edit.evidence.seal())),
         (edit, isUnverified) -> seals.apply(edit));
+  }
+
+  private Function<RecordedEdit, Long> adopt(Set<Long> lostSeals) {
+    return shared
+        .runner
+        .update(
+            present,
+            tx ->
+                Seals.adopt(
+                    tx,
+                    old,
+                    seal -> !lostSeals.contains(seal),
+                    () -> unusedIds.applyAsLong(Rights.NO_AREA)))
+        .value();
+  }
+
+  /** A group cannot store its choice for the file's copies, which may thus have saved the edits. */
+  private Function<RecordedEdit, Long> replace(Set<Long> lostSeals) {
+    Map<Long, Long> others = new HashMap<>();
+    LongUnaryOperator inSameArea = SpareIds.inSameArea(shared, present);
+    lostSeals.stream().sorted().forEach(seal -> others.put(seal, inSameArea.applyAsLong(seal)));
+    return edit -> others.getOrDefault(edit.evidence.seal(), edit.evidence.seal());
   }
 
   /** The edits keep their bodies, up to the first whose new object needs another id. */
   EditLog ofMemory() {
-    Lineage lineage = skipLostPages();
-    LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     // Only the clash needs a seal. No save writes it.
     return revise(
-        lineage, edit -> false, (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
+        findMoves(skipLostPages()),
+        edit -> false,
+        (edit, isUnverified) -> isUnverified ? unusedIds.applyAsLong(shared.ownArea(present)) : 0);
   }
 
   /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */
   private Lineage skipLostPages() {
     Lineage before = Lineage.ask(shared, present);
-    LongStream.concat(LongStream.concat(old.newIds(), keyedIds()), writableIds())
-        .filter(id -> !before.hasPageOf(id))
+    LongStream.concat(old.newIds(), old.edits().stream().flatMapToLong(this::writableIds))
+        .filter(id -> !before.hasPageOf(id) && before.rights().mayWrite(Ids.page(id)))
         .boxed()
         .collect(Collectors.toMap(Ids::shard, id -> id, Math::min, TreeMap::new))
         .values()
@@ -92,21 +120,37 @@ final class SessionRebase {
     return Lineage.ask(shared, present);
   }
 
-  /** The objects that the edits write, and those that a merge may bring back. */
-  private LongStream writableIds() {
+  /** What an edit writes, what a merge may bring back, and what a redo may give out again. */
+  private LongStream writableIds(RecordedEdit edit) {
     LongStream found =
-        old.edits().stream()
-            .flatMap(edit -> versionsRead(edit).entrySet().stream())
+        versionsRead(edit).entrySet().stream()
             .filter(read -> read.getValue() != 0 && !old.seals.contains(read.getKey()))
             .mapToLong(Map.Entry::getKey);
-    return LongStream.concat(old.objects.ids(), found).filter(BaseView::isObject);
+    LongStream keyed = edit.creations.byKey().values().stream().mapToLong(id -> id);
+    return LongStream.concat(LongStream.of(edit.written()), LongStream.concat(found, keyed))
+        .filter(BaseView::isObject);
   }
 
-  /** The ids that a redo may give out again. */
-  private LongStream keyedIds() {
-    return old.edits().stream()
-        .flatMap(edit -> edit.creations.byKey().values().stream())
-        .mapToLong(id -> id);
+  /**
+   * The objects that need other ids, each with its area. If the database lacks that, one that no
+   * edit stores goes outside.
+   */
+  private Map<Long, String> findMoves(Lineage lineage) {
+    Map<Long, String> moves = new HashMap<>();
+    for (RecordedEdit edit : old.edits()) {
+      for (long id : writableIds(edit).filter(id -> lineage.mustMove(edit, id)).toArray()) {
+        String area = lineage.areaOf(edit, id);
+        boolean exists = lineage.mayCreateIn(area);
+        if (!exists && edit.value(id) != null) {
+          throw new DatabaseReplacedException(
+              ("\"%s\" belongs in the area %s, which a restore or a take-over has lost. The edits"
+                      + " are kept. Create that area again, or discard this edit.")
+                  .formatted(edit.label(), area));
+        }
+        moves.putIfAbsent(id, exists ? area : Rights.NO_AREA);
+      }
+    }
+    return moves;
   }
 
   private void catchUp() {
@@ -120,22 +164,15 @@ final class SessionRebase {
    * @param seals gives an edit's new seal, and is told whether it is unverified
    */
   private EditLog revise(
-      Lineage lineage,
+      Map<Long, String> areasOfMoved,
       Predicate<RecordedEdit> mayBeSaved,
       BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
-    PageMasks taken = lineage.takenByAreas(old);
-    ObjectSet moved =
-        ObjectSet.of(
-            LongStream.concat(writableIds(), keyedIds())
-                .filter(id -> !lineage.hasPageOf(id) || taken.contains(id))
-                .toArray());
-    LongUnaryOperator inSameArea = SpareIds.inSameArea(shared, present);
-    LongSupplier atHome = SpareIds.fromCluster(shared, present);
+    ObjectSet moved = ObjectSet.of(areasOfMoved.keySet().stream().mapToLong(id -> id).toArray());
     formerIds.addAll(moved);
     Renumbering moves =
         Renumbering.ofUncommitted(
-            moved, id -> taken.contains(id) ? atHome.getAsLong() : inSameArea.applyAsLong(id));
+            moved, id -> unusedIds.applyAsLong(Objects.requireNonNull(areasOfMoved.get(id))));
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     boolean mayHoldMovedId = false;
     catchUp();

@@ -10,6 +10,7 @@ import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Seals;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -116,7 +117,8 @@ final class TakenIds {
         .toArray();
   }
 
-  private static OptionalLong find(View view, long[] ids) {
+  private static OptionalLong find(View view, long[] all) {
+    long[] ids = LongStream.of(all).filter(id -> BaseView.mayRead(view, id)).toArray();
     if (ids.length > 0) {
       view.prefetch(ids);
     }

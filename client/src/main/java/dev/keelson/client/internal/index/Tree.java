@@ -97,6 +97,21 @@ public final class Tree implements Entries {
     new TreeWriter(this).delete();
   }
 
+  /** Tells of each node's id, and reads only the root and the branches. */
+  public void forEachNode(LongConsumer told) {
+    told.accept(root());
+    forEachNodeBelow(load(root()), told);
+  }
+
+  private void forEachNodeBelow(Node node, LongConsumer told) {
+    for (int i = 0; !node.isLeaf() && i < node.size(); i++) {
+      told.accept(node.id(i));
+      if (node.height() > 1) {
+        forEachNodeBelow(load(node.id(i)), told);
+      }
+    }
+  }
+
   /** Brings the leaves of these ascending keys into the cache, in a round trip for each level. */
   public void prefetchLeaves(Collection<Object> keys) {
     if (keys.size() > 1) {

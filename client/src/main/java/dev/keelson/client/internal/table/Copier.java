@@ -20,6 +20,7 @@ import dev.keelson.client.internal.table.CopyJournal.State;
 import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,6 +61,9 @@ public final class Copier {
   public interface Loader {
     /** Takes a run of unused pages for so many bytes, and returns the first. */
     long allocate(int pages, long bytes);
+
+    /** The area of those pages. */
+    String area();
   }
 
   private static final int PAGES_A_RUN = 256;
@@ -91,7 +95,7 @@ public final class Copier {
     Job job = new Job(database);
     job.write(tx -> checkIsFree(tx, name));
     try (Snapshot source = database.snapshot()) {
-      Originals graph = new Originals(source, start, shared);
+      Originals graph = new Originals(source, start, shared, ((Loader) database).area());
       if (!graph.objects.contains(start)) {
         throw new NoSuchObjectException(
             "Object " + start + " was deleted, or is itself to stay shared");
@@ -104,12 +108,13 @@ public final class Copier {
   public record Reference(String root, long object) {}
 
   /**
-   * Another root that leads into what a copy of this one would take. It may read all objects that
-   * the roots lead to.
+   * Another root that leads into what a copy of this one into an area would take. It may read all
+   * objects that the roots lead to.
    */
-  public static Optional<Reference> findReferenceInto(View view, String root, Shared shared) {
-    PageMasks copied = new Originals(view, view.root(root).orElseThrow(), shared).objects;
-    Originals others = new Originals(view, 0, new Shared(Set.of(), Set.of()));
+  public static Optional<Reference> findReferenceInto(
+      View view, String root, Shared shared, String area) {
+    PageMasks copied = new Originals(view, view.root(root).orElseThrow(), shared, area).objects;
+    Originals others = new Originals(view, 0, new Shared(Set.of(), Set.of()), Rights.NO_AREA);
     for (Map.Entry<String, Long> other : view.roots().entrySet()) {
       if (!other.getKey().equals(root) && !ReservedRoots.contains(other.getKey())) {
         others.addFrom(other.getValue());

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -21,6 +22,9 @@ import java.util.stream.LongStream;
 /**
  * The objects that a copy takes: all that one leads to, short of those that stay shared. A member
  * brings the definition of its table along, but only a reference to a table brings all its members.
+ *
+ * <p>A group may have stored any id in its area. So a copy into an area takes nothing that a
+ * reference leads to from one area to elsewhere, and goes on referring to it.
  */
 final class Originals {
   private static final int OBJECTS_A_FETCH = 8192;
@@ -36,6 +40,7 @@ final class Originals {
   private final TableForms forms = TableForms.installed();
   private final View view;
   private final Copier.Shared shared;
+  private final String destination;
   private final PageMasks met = new PageMasks();
 
   /** By table, one of its members that stays shared although the table does not. */
@@ -43,7 +48,8 @@ final class Originals {
 
   private LongStream.Builder next = LongStream.builder();
 
-  Originals(View view, long start, Copier.Shared shared) {
+  Originals(View view, long start, Copier.Shared shared, String destination) {
+    this.destination = destination;
     this.view = view;
     this.shared = shared;
     addFrom(start);
@@ -113,19 +119,42 @@ final class Originals {
       }
       return;
     }
+    if (table != 0 && !follows(id, table)) {
+      throw new IllegalArgumentException(
+          "Object %d names Table#%d as its own, which is in another area".formatted(id, table));
+    }
     take(id, value);
     if (table != 0 && !objects.contains(table) && view.get(table) instanceof byte[] definition) {
       take(table, definition);
     }
     if (Membership.isDefinition(value)) {
-      TableReader.of(view).forEachMember(id, this::meet);
+      TableReader.of(view)
+          .forEachMember(
+              id,
+              member -> {
+                if (follows(id, member) || Membership.tableOf(view.get(member)) == id) {
+                  meet(member);
+                }
+              });
     } else if (forms.typeOf(value).equals(IndexId.SET)) {
       sets.add(id);
-      membersOf(id).forEach(this::meet);
+      membersOf(id).filter(member -> follows(id, member)).forEach(this::meet);
     } else {
       // A member's first reference is its mark.
-      LongStream.of(forms.references(value)).skip(table == 0 ? 0 : 1).forEach(this::meet);
+      LongStream.of(forms.references(value))
+          .skip(table == 0 ? 0 : 1)
+          .filter(target -> follows(id, target))
+          .forEach(this::meet);
     }
+  }
+
+  private boolean follows(long holder, long target) {
+    if (destination.isEmpty()) {
+      return true;
+    }
+    String from = BaseView.areaOf(view, holder);
+    String to = BaseView.areaOf(view, target);
+    return from.isEmpty() || to.equals(from) || to.equals(destination);
   }
 
   LongStream membersOf(long set) {

@@ -7,10 +7,13 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import dev.keelson.client.internal.txn.AreaChoice;
+import dev.keelson.client.internal.view.BaseView;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +86,9 @@ public final class TableCheck {
               () -> {
                 if (Membership.isDefinition(value)) {
                   indexesOf(id);
+                }
+                if (Membership.tableOf(value) != 0) {
+                  checkArea("Member", id, Membership.tableOf(value));
                 }
                 noteDoubts(id, value);
                 forEachKey(
@@ -172,7 +178,23 @@ public final class TableCheck {
     return indexes.stream().filter(index -> index.state() == State.READY).toList();
   }
 
+  /** Release 0.7.0 could store a table's parts outside its area. */
+  private void checkArea(String kind, long id, long table) {
+    String own = BaseView.areaOf(view, id);
+    String tables = BaseView.areaOf(view, table);
+    if (!own.equals(tables)) {
+      fault(
+          "%s %d is %s, and its Table#%d is %s. To mend that, copy the ship with `keelson area copy`"
+              .formatted(kind, id, AreaChoice.describe(own), table, AreaChoice.describe(tables)));
+    }
+  }
+
   private void checkEntries(long table, StoredIndex index) {
+    if (!BaseView.areaOf(view, table).isEmpty()) {
+      for (IndexId tree : index.trees()) {
+        new Tree(view, tree).forEachNode(node -> checkArea("Index node", node, table));
+      }
+    }
     Entries.Scan all = reader.range(table, index, KeyRange.ALL, true);
     long balance = balances.getOrDefault(index.id(), 0L);
     TableKey previous = null;

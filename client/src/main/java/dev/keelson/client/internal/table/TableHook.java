@@ -201,7 +201,7 @@ public final class TableHook implements CommitHook, Structures.Holder {
 
   /** An index holds its members' keys, so whoever reads it must be allowed to read them. */
   private void checkIsInAreaOf(long table, long member) {
-    Rights rights = tx.cache.rights();
+    Rights rights = tx.cache.knownRights();
     if (table != 0 && !rights.areaOf(Ids.shard(table)).equals(rights.areaOf(Ids.shard(member)))) {
       throw new IllegalArgumentException(
           "Object %d cannot be in Table#%d, which is in another area".formatted(member, table));

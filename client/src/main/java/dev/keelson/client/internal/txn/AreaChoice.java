@@ -2,7 +2,6 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That last is known only when the body ends, and an id is needed at once. So the choice is
  * provisional, and {@link #check} refuses a wrong one.
+ *
+ * <p>The cluster hands out pages by the name of an area. An id that was kept from earlier says
+ * nothing of its area, so whoever stores an object under one asks {@link #liesIn} first.
  */
 public final class AreaChoice {
   /** As a neighbour, this puts an object outside all areas. */
@@ -35,7 +37,7 @@ public final class AreaChoice {
     MisplacedException(String area) {
       super(
           "Nothing was written. A new object was given an id before it was clear that it belongs "
-              + (area.isEmpty() ? "outside all areas" : "in the area " + area)
+              + describe(area)
               + ADVICE);
       this.area = area;
     }
@@ -63,9 +65,19 @@ public final class AreaChoice {
     return -id;
   }
 
-  /** Notes a change to an index, a set or a sum, which is written only later. */
+  /** Whether an object under this id would be in the area that it is meant for. */
+  public static boolean liesIn(Rights rights, long id, String meant) {
+    return rights.areaOf(Ids.shard(id)).equals(meant);
+  }
+
+  /** An area's place in a sentence. */
+  public static String describe(String area) {
+    return area.isEmpty() ? "outside all areas" : "in the area " + area;
+  }
+
+  /** Notes a change to an index, a set, a sum or a root, which is written only later. */
   public static void onChanging(Transaction transaction, long structure) {
-    if (transaction instanceof Tx tx && !tx.cache.rights().areas().isEmpty()) {
+    if (transaction instanceof Tx tx && !tx.cache.knownRights().areas().isEmpty()) {
       tx.areas().structures.add(structure);
     }
   }
@@ -76,7 +88,7 @@ public final class AreaChoice {
   }
 
   /** The area for an object with this neighbour, which may be 0. */
-  String areaNear(long neighbour) {
+  public String areaNear(long neighbour) {
     if (decides(neighbour)) {
       return rights().areaOf(Ids.shard(Math.abs(neighbour)));
     } else if (!isOpenQuestion()) {
@@ -87,25 +99,25 @@ public final class AreaChoice {
     return provisional;
   }
 
-  /** Throws unless an offline edit may give this id to an object with that neighbour. */
-  public void onSpareId(long id, long neighbour) {
-    String area = rights().areaOf(Ids.shard(id));
-    if (decides(neighbour) && !areaNear(neighbour).equals(area)) {
-      throw new UnavailableException(
-          "This edit needs the cluster, since the client's spare ids are of another area. To create"
-              + " objects in an area while offline, name it with ClientOptions.withArea.");
+  /** Precedes the creation of an object under a spare id, or one that an earlier run gave it. */
+  public void onReusing(long id, long neighbour) {
+    if (isOpenQuestion() && provisional == null && !decides(neighbour)) {
+      provisional = rights().areaOf(Ids.shard(id));
+    }
+    if (!isUnsure(neighbour) && !liesIn(rights(), id, areaNear(neighbour))) {
+      throw new MisplacedException(areaNear(neighbour));
     }
     onCreated(id, neighbour);
   }
 
   void onCreated(long id, long neighbour) {
-    if (isOpenQuestion() && (!decides(neighbour) || unsure.contains(Math.abs(neighbour)))) {
+    if (isUnsure(neighbour)) {
       unsure.add(id);
     }
   }
 
   /** Throws if the body, which has ended, has left new objects in the wrong area. */
-  public void check() {
+  void check() {
     if (Arrays.stream(unsure.toSet().toArray()).allMatch(this::isDeleted)) {
       return;
     }
@@ -116,10 +128,15 @@ public final class AreaChoice {
     }
     String wanted = changed.stream().findFirst().orElse(Rights.NO_AREA);
     for (int i = 0; i < unsure.pageCount(); i++) {
-      if (!rights().areaOf(Ids.shardOfPage(unsure.page(i))).equals(wanted)) {
+      if (!liesIn(rights(), Ids.of(unsure.page(i), 0), wanted)) {
         throw new MisplacedException(wanted);
       }
     }
+    unsure.clear();
+  }
+
+  private boolean isUnsure(long neighbour) {
+    return isOpenQuestion() && (!decides(neighbour) || unsure.contains(Math.abs(neighbour)));
   }
 
   private boolean isDeleted(long id) {
@@ -127,7 +144,7 @@ public final class AreaChoice {
   }
 
   private Rights rights() {
-    return tx.cache.rights();
+    return tx.cache.knownRights();
   }
 
   private boolean decides(long neighbour) {
@@ -155,11 +172,13 @@ public final class AreaChoice {
     return areas;
   }
 
-  /** One that it has changed, or else the one that it has read most of. */
+  /** One that it has changed, or else the one that it has read most of, or has spare ids of. */
   private String likelyArea() {
     List<String> changed = List.copyOf(changedAreas());
     if (!changed.isEmpty()) {
       return changed.getFirst();
+    } else if (tx.isOffline() && !rights().isRestricted()) {
+      return tx.shared.homeArea(tx.cache);
     }
     Map<String, Integer> pages = new TreeMap<>();
     PageMasks seen = tx.objectsSeen();

@@ -98,6 +98,9 @@ final class ReferenceCheck {
   }
 
   private void settle() {
+    if (hasHiddenTarget()) {
+      dropThoseThatWereRead(); // Otherwise the cluster denies the look at it.
+    }
     if (isSettled()) {
       return;
     } else if (unknown.pageCount() <= Limits.FETCH_PAGES / 4) {
@@ -151,6 +154,7 @@ final class ReferenceCheck {
   /**
    * A full backup and an export leave out the versions of deleted objects, and earlier releases
    * checked nothing. So the database may hold a reference with version 0, which may be passed on.
+   * So may one that leaves a group's areas.
    */
   private void dropThoseThatWereRead() {
     PageMasks read = tx.objectsSeen();
@@ -177,6 +181,11 @@ final class ReferenceCheck {
     PageMasks objects = new PageMasks();
     Arrays.stream(unknown.toSet().toArray()).filter(BaseView::isObject).forEach(objects::add);
     return objects;
+  }
+
+  private boolean hasHiddenTarget() {
+    return tx.cache.rights().isRestricted()
+        && Arrays.stream(unknown.toSet().toArray()).anyMatch(id -> !BaseView.mayRead(tx, id));
   }
 
   private boolean isSettled() {

@@ -11,6 +11,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Rights;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -69,25 +70,19 @@ public final class Transactions {
     runner = new Runner(this);
   }
 
-  /** A page that is empty and that nobody else will ever be given. */
-  public long takeEmptyPage(Cache cache) {
-    return spaceIn(cache, homeArea(cache)).takeEmptyPage(false);
+  /** A page of this area that is empty and that nobody else will ever be given. */
+  public long takeEmptyPage(Cache cache, String inArea) {
+    return spaceIn(cache, inArea).takeEmptyPage(false);
   }
 
-  /** The same, in the area of an object. */
-  public long takeEmptyPageBeside(Cache cache, long id) {
-    return spaceIn(cache, cache.rights().areaOf(Ids.shard(id))).takeEmptyPage(false);
-  }
-
-  /** One in the home area if the client has it at hand, and otherwise 0. */
-  public long pollEmptyPage(Cache cache) {
-    return Objects.requireNonNullElse(spaceIn(cache, homeArea(cache)).pollEmpty(), 0L);
+  /** One if the client has it at hand, and otherwise 0. */
+  public long pollEmptyPage(Cache cache, String inArea) {
+    return Objects.requireNonNullElse(spaceIn(cache, inArea).pollEmpty(), 0L);
   }
 
   /** Up to so many such pages, in a row. */
-  public Reply.Allocated allocate(Cache cache, int pages) {
-    return spaceIn(cache, homeArea(cache))
-        .allocate(new Request.Allocate(0, pages, 0, homeArea(cache)));
+  public Reply.Allocated allocate(Cache cache, int pages, String inArea) {
+    return spaceIn(cache, inArea).allocate(new Request.Allocate(0, pages, 0, inArea));
   }
 
   /** Takes one such page, on this object's shard if that has room. */
@@ -112,11 +107,22 @@ public final class Transactions {
     return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant(), true);
   }
 
-  /** The area of what the client creates for its own use, or with nothing else to go by. */
+  /** The area of what the program creates with nothing else to go by. */
   public String homeArea(Cache cache) {
-    return area.isEmpty() && cache.rights().isRestricted()
-        ? cache.rights().writableAreas().stream().findFirst().orElse(Rights.NO_AREA)
-        : area;
+    return area.isEmpty() ? ownArea(cache) : area;
+  }
+
+  /** The area of what the library creates for its own use: the named one, if it may write there. */
+  public String ownArea(Cache cache) {
+    Rights rights = cache.knownRights();
+    if (area.isEmpty() && !rights.isRestricted()) {
+      return Rights.NO_AREA;
+    }
+    List<String> writable = rights.writableAreas();
+    if (writable.contains(area)) {
+      return area;
+    }
+    return rights.isRestricted() && !writable.isEmpty() ? writable.getFirst() : Rights.NO_AREA;
   }
 
   synchronized AllocatedPages spaceIn(Cache cache, String inArea) {

@@ -478,8 +478,8 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return areas;
   }
 
-  /** Follows the body. See {@link AreaChoice#check}. */
-  protected final void checkAreas() {
+  /** Follows the body. What the library writes after this has no say in its objects' area. */
+  public final void checkAreas() {
     if (areas != null) {
       lock.run(areas::check);
     }

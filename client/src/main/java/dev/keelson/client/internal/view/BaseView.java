@@ -12,6 +12,7 @@ import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
 import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,6 +119,11 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
 
   /** Points the cursor at the object as this view sees it. */
   public abstract void locate(long id, Need need);
+
+  /** An object's area, as far as the client of one of the library's views knows it. */
+  public static String areaOf(View view, long id) {
+    return view instanceof BaseView own ? own.cache.rights().areaOf(Ids.shard(id)) : Rights.NO_AREA;
+  }
 
   /** Whether the client of one of the library's views may read this object. */
   public static boolean mayRead(View view, long id) {

@@ -9,7 +9,6 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.WriteGuard;
@@ -19,6 +18,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Rights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -210,9 +210,7 @@ public final class Alternatives {
 
   /** Creates an object where {@link WriteGuard} suspects one without having its value. */
   public long createAlone(Tx tx, byte[] value) {
-    long id =
-        Ids.of(
-            shared.takeEmptyPageBeside(cache, AreaChoice.OUTSIDE), WriteGuard.SLOT_OF_LARGE_VALUES);
+    long id = Ids.of(shared.takeEmptyPage(cache, Rights.NO_AREA), WriteGuard.SLOT_OF_LARGE_VALUES);
     tx.createAt(id, value);
     return id;
   }

@@ -30,8 +30,9 @@ final class SparePagesFile {
 
   final Path path;
 
-  SparePagesFile(Path cacheFile) {
-    path = cacheFile.toAbsolutePath().resolveSibling(cacheFile.getFileName() + ".ids");
+  SparePagesFile(Path cacheFile, String area) {
+    String suffix = area.isEmpty() ? ".ids" : ".keelson-ids-" + area;
+    path = cacheFile.toAbsolutePath().resolveSibling(cacheFile.getFileName() + suffix);
   }
 
   /** None if the file is missing, damaged or a copy. */

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Write;
@@ -132,9 +133,32 @@ public record Step(
    *     in release 0.5.0
    * @param bases the committed values that it is the first to replace, in order of id
    * @param digests one for the value of each object that was read. A file of 0.5.0 has none.
+   * @param areas those of the objects that it read or wrote, when it was made. An alternative needs
+   *     none, since it never leaves the history of its ids
    */
   public record Evidence(
-      long seal, @Since(FormatVersion.V0_6) long run, List<Write> bases, long[] digests) {}
+      long seal,
+      @Since(FormatVersion.V0_6) long run,
+      List<Write> bases,
+      long[] digests,
+      @Since(FormatVersion.V0_8) List<Place> areas) {
+    public Evidence(long seal, long run, List<Write> bases, long[] digests) {
+      this(seal, run, bases, digests, List.of());
+    }
+
+    /** Null if the object was outside all areas, or nothing was recorded. */
+    public @Nullable String areaOf(long id) {
+      for (Place place : areas) {
+        if (place.shard == Ids.shard(id)) {
+          return place.area;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** An edit's objects on this shard are meant for this area, whoever has that number now. */
+  public record Place(int shard, String area) {}
 
   /** What an edit read and changed of one index. */
   public record IndexUse(

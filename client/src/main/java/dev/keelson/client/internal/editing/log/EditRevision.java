@@ -42,6 +42,7 @@ public final class EditRevision {
   final Map<Long, Long> added;
   final Map<Long, List<Long>> sumsRead;
   final Set<Long> restsOn;
+  List<Step.Place> areas;
   ObjectSet created;
   Creations creations;
   ObjectSet readUnsaved;
@@ -72,6 +73,7 @@ public final class EditRevision {
     added = new LinkedHashMap<>(edit.added);
     sumsRead = new HashMap<>(edit.sumsRead);
     restsOn = new HashSet<>(objects.restsOn());
+    areas = edit.evidence.areas();
     created = objects.created();
     creations = edit.creations;
     readUnsaved = objects.readUnsaved();
@@ -140,7 +142,8 @@ public final class EditRevision {
                 seal,
                 original.evidence.run(),
                 List.copyOf(bases.values()),
-                reads.values().stream().mapToLong(Read::digest).toArray()));
+                reads.values().stream().mapToLong(Read::digest).toArray(),
+                areas));
     edit.identity = original.identity;
     edit.rebases = rebases;
     edit.putsFromOwnReads = original.putsFromOwnReads;

@@ -11,6 +11,9 @@ import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.SumObject;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Write;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -21,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Notes the committed values that a stored edit rests on, which the history will not keep. */
@@ -45,6 +50,23 @@ public final class Evidences {
     }
     bases.sort(Comparator.comparingLong(Write::id));
     return List.copyOf(bases);
+  }
+
+  /** See {@link Step.Evidence#areas}. */
+  public static List<Step.Place> areas(Cache cache, Footprint objects) {
+    Rights rights = cache.knownRights();
+    if (rights.areas().isEmpty()) {
+      return List.of();
+    }
+    long[] versions = objects.versions();
+    return LongStream.concat(
+            objects.writes().stream().mapToLong(Write::id),
+            IntStream.range(0, versions.length / 2).mapToLong(i -> versions[2 * i]))
+        .mapToInt(Ids::shard)
+        .distinct()
+        .mapToObj(shard -> new Step.Place(shard, rights.areaOf(shard)))
+        .filter(place -> !place.area().isEmpty())
+        .toList();
   }
 
   public static long[] digests(Session session, Cache cache, Footprint objects) {

@@ -4,9 +4,11 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
@@ -64,6 +66,17 @@ public final class IdempotencyKeys {
       unanswered.initCause(e);
       throw unanswered;
     }
+  }
+
+  /** For a save that can no longer commit, since its group has lost the right to its page. */
+  public static Outcome lookUp(View view, EditLog log, Step.Saving saving) {
+    boolean showsReceipt = BaseView.mayRead(view, receipt(saving));
+    if (!showsReceipt && log.seals.stream().noneMatch(seal -> BaseView.mayRead(view, seal))) {
+      return new Outcome.Unknown();
+    }
+    long number =
+        showsReceipt ? view.version(receipt(saving)) : Seals.versionOfSave(view, log, saving);
+    return number == 0 ? new Outcome.Aborted() : new Outcome.Committed(number);
   }
 
   static long receipt(Step.Saving saving) {

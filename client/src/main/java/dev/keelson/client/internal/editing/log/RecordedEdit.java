@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,23 @@ public final class RecordedEdit implements Edit {
   public static int indexOf(List<Write> writes, long id) {
     Write key = new Write(id, Write.Kind.PUT, new byte[0]);
     return Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
+  }
+
+  /** The objects, indexes and sums that an edit with these parts changes. */
+  public static LongStream changedIds(
+      Footprint objects, Map<IndexId, IndexUse> indexes, Map<Long, Long> added) {
+    return Stream.of(
+            objects.writes().stream().mapToLong(Write::id),
+            added.keySet().stream().mapToLong(id -> id),
+            indexes.entrySet().stream()
+                .filter(index -> !index.getValue().changed().isEmpty())
+                .mapToLong(index -> index.getKey().root()))
+        .flatMapToLong(ids -> ids)
+        .filter(BaseView::isObject);
+  }
+
+  public LongStream changedIds() {
+    return changedIds(objects, indexes, added);
   }
 
   /** The heap that it takes, but for what its body has captured. */

@@ -9,6 +9,8 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Gives the objects of edits other ids, also in the references of typed values and in entries. */
 public final class Renumbering {
@@ -90,6 +93,7 @@ public final class Renumbering {
   }
 
   public void apply(EditRevision edit) {
+    edit.areas = areasOf(edit);
     edit.seal = idOf(edit.seal);
     edit.created.forEach(
         id -> {
@@ -112,6 +116,20 @@ public final class Renumbering {
     edit.indexes.replaceAll(
         (index, use) -> renumbered(edit, use, index.type().equals(IndexId.SET)));
     rekey(edit.indexes, index -> new IndexId(idOf(index.root()), index.type()), use -> use);
+  }
+
+  /** Each object takes along the area that it is meant for. One that stays keeps its shard's. */
+  private List<Step.Place> areasOf(EditRevision edit) {
+    Map<Integer, Step.Place> byShard = new TreeMap<>();
+    for (Step.Place old : edit.areas) {
+      Stream.concat(edit.reads.keySet().stream(), edit.writes.keySet().stream())
+          .filter(id -> Ids.shard(id) == old.shard())
+          .map(id -> new Step.Place(Ids.shard(idOf(id)), old.area()))
+          .forEach(
+              place ->
+                  byShard.merge(place.shard(), place, (was, now) -> now.equals(old) ? now : was));
+    }
+    return List.copyOf(byShard.values());
   }
 
   byte[] relinked(byte[] value) {

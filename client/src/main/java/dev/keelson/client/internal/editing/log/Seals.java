@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.editing.log;
 
-import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
 import java.util.Map;
@@ -30,7 +30,7 @@ public final class Seals {
   public static Map<Long, Long> findSaved(View view, EditLog log) {
     Map<Long, Long> saved = new TreeMap<>();
     for (long seal : log.seals) {
-      long version = view.version(seal);
+      long version = BaseView.mayRead(view, seal) ? view.version(seal) : 0;
       if (version != 0) {
         LongPredicate keys = keysIn(view, seal);
         for (RecordedEdit edit : log.edits()) {
@@ -68,21 +68,10 @@ public final class Seals {
    */
   public static long versionOfSave(View view, EditLog log, Step.Saving saving) {
     return log.seals.stream()
+        .filter(seal -> BaseView.mayRead(view, seal))
         .mapToLong(seal -> keysIn(view, seal).test(saving.page()) ? view.version(seal) : 0)
         .min()
         .orElse(0);
-  }
-
-  /**
-   * For a group, which cannot write the directory of {@link #adopt}: all copies keep their seals.
-   */
-  public static Function<RecordedEdit, Long> keep(EditLog log, LongPredicate isUsable) {
-    if (!log.edits().stream().allMatch(edit -> isUsable.test(edit.evidence.seal()))) {
-      throw new AccessDeniedException(
-          "These edits were made in an area that the group cannot read, or that the database has"
-              + " lost. They are kept, and a writer with no group can open their file");
-    }
-    return edit -> edit.evidence.seal();
   }
 
   /**

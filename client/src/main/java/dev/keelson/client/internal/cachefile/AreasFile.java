@@ -1,6 +1,5 @@
-package dev.keelson.client.internal.work;
+package dev.keelson.client.internal.cachefile;
 
-import dev.keelson.client.internal.cachefile.FileClaim;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.FormatVersion;
@@ -8,34 +7,52 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Rights;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the areas beside the cache file, so that a run which starts offline knows where its spare
- * ids lie. A database without areas has no such file.
+ * Keeps the areas beside the cache file, so that a run which starts offline knows the area of each
+ * cached page and spare id. A database without areas has no such file.
  */
 final class AreasFile {
   private static final Codec<Reply.Scope> CODEC =
       Codec.of(Reply.Scope.class).at(FormatVersion.V0_7);
 
+  private static final System.Logger LOG = System.getLogger(AreasFile.class.getName());
+
   private final Path path;
+  private @Nullable Rights stored;
 
   AreasFile(Path cacheFile) {
     path = cacheFile.toAbsolutePath().resolveSibling(cacheFile.getFileName() + ".keelson-areas-1");
   }
 
-  Rights read() throws IOException {
+  /** Null if it cannot be read. */
+  @Nullable Rights read() {
     try {
-      return FileFacts.exists(path) ? CODEC.decode(Files.readAllBytes(path)).rights() : Rights.FULL;
-    } catch (MalformedException e) {
-      throw new IOException(path + " is damaged. An edit with the cluster in reach mends it", e);
+      return CODEC.decode(Files.readAllBytes(path)).rights();
+    } catch (NoSuchFileException e) {
+      return Rights.FULL;
+    } catch (IOException | MalformedException e) {
+      LOG.log(Level.WARNING, "Cannot read " + path + ". Offline edits can create no objects", e);
+      return null;
     }
   }
 
-  void write(Rights rights) throws IOException {
+  /** It precedes each save of pages, so that none is of an area that it lacks. */
+  void update(@Nullable Rights told) throws IOException {
+    if (told != null && !told.equals(stored)) {
+      write(told);
+      stored = told;
+    }
+  }
+
+  private void write(Rights rights) throws IOException {
     byte[] bytes = CODEC.encode(Reply.Scope.of(rights));
     if (rights.areas().isEmpty()) {
       Files.deleteIfExists(path);

@@ -1,0 +1,290 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.transfer.Importer;
+import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.Client;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.objects.Shared;
+import dev.keelson.objects.Table;
+import dev.keelson.protocol.Rights;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A new object goes to the area that it is meant for, or nowhere. */
+class AreaPlacementTest extends AreaFixture {
+  record Ship(List<Ref<Part>> parts) {}
+
+  private static final class Killed extends Error {}
+
+  @Test
+  void offlineObjectGoesToTheNamedAreaWhicheverWasOpenLast() throws IOException {
+    area("create", "navy");
+    ClientOptions laptop = firm().withCacheFile(scratch.resolve("cache"));
+    for (String area : List.of("navy", "ferry")) {
+      try (Keelson db = Keelson.connect(laptop.withArea(area))) {
+        db.edit(scratch.resolve(area)).close();
+        db.write(tx -> tx.create(new Part("hull")));
+      }
+    }
+    for (String area : List.of("navy", "ferry")) {
+      try (Keelson db = Keelson.connect(offline(laptop.withArea(area)));
+          ObjectEditingSession session = db.edit(scratch.resolve(area))) {
+        session.write("new", tx -> tx.create(new Part("for the " + area)));
+      }
+    }
+    for (String area : List.of("navy", "ferry")) {
+      try (ObjectEditingSession session = open(firm()).edit(scratch.resolve(area))) {
+        session.save();
+      }
+    }
+
+    assertThat(seenBy(firm())).contains("for the navy");
+    assertThat(seenBy(yard())).contains("for the ferry").doesNotContain("for the navy");
+  }
+
+  @Test
+  void offlineEditKnowsAnAreaThatCameWhileItsSessionWasOpen() {
+    ClientOptions laptop = firm().withCacheFile(scratch.resolve("cache"));
+    Ref<Part> hull;
+    try (Keelson db = Keelson.connect(laptop);
+        ObjectEditingSession _ = db.edit(scratch.resolve("edits"))) {
+      area("create", "barge");
+      hull = partIn("barge", "hull");
+      db.write(tx -> retag(tx, hull, "seen"));
+    }
+
+    try (ObjectEditingSession session = open(offline(laptop)).edit(scratch.resolve("edits"))) {
+      assertThatThrownBy(() -> session.write("new", tx -> tx.create(new Part("new"), hull)))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("barge");
+    }
+  }
+
+  @Test
+  void offlineEditErasesNothingThatWasGrantedWhileItsSessionWasOpen() {
+    area("create", "catalogue");
+    Ref<Part> article = partIn("catalogue", "DN100");
+    ClientOptions laptop = yard().withCacheFile(scratch.resolve("cache"));
+    try (Keelson db = Keelson.connect(laptop);
+        ObjectEditingSession _ = db.edit(scratch.resolve("edits"))) {
+      area("grant", "catalogue", "yard", "read");
+      db.write(tx -> tx.create(tx.get(article)));
+    }
+
+    Keelson db = open(offline(laptop));
+    try (ObjectEditingSession session = db.edit(scratch.resolve("edits"))) {
+      session.write("new", tx -> tx.create(new Part("spur")));
+    }
+    assertThat(db.offline().get(article).tag()).isEqualTo("DN100");
+  }
+
+  @Test
+  void rootCountsAsOutsideInAnEdit() {
+    Ref<Part> shared = partIn("ferry", "main");
+    ObjectEditingSession session = open(firm()).edit();
+
+    assertThatThrownBy(
+            () ->
+                session.write(
+                    "estimate",
+                    tx -> {
+                      retag(tx, shared, "wider");
+                      tx.setRoot(Root.of("estimate", Part.class), tx.create(new Part("31%")));
+                    }))
+        .hasMessageContaining("several areas");
+  }
+
+  @Test
+  void lastBodyOfASaveCreatesInTheAreaThatTheEditsChange() throws IOException {
+    Ref<Part> shared = partIn("ferry", "main");
+    try (ObjectEditingSession session = open(firm()).edit(scratch.resolve("edits"))) {
+      session.write("retag", tx -> retag(tx, shared, "wider"));
+      session.save(tx -> tx.create(new Part("flange")));
+    }
+
+    assertThat(seenBy(yard())).contains("flange");
+  }
+
+  @Test
+  void redoKeepsNoIdOfAnotherArea() {
+    Ref<Part> shared = partIn("ferry", "main");
+    Ref<Part> own = partIn("", "classified");
+    Keelson db = open(firm());
+    Ref<Ship> choice = db.update(tx -> tx.create(new Ship(List.of(shared))));
+    ObjectEditingSession session = db.edit();
+    session.write(
+        "duplicate",
+        tx -> {
+          Ref<Part> chosen = tx.get(choice).parts().getFirst();
+          tx.keyed("copy").create(tx.get(chosen), chosen);
+        });
+    db.write(tx -> tx.put(choice, new Ship(List.of(own))));
+
+    assertThat(session.clashes()).hasSize(1);
+    assertThatThrownBy(session::redo).hasMessageContaining("outside all areas");
+    assertThat(session.edits()).hasSize(1);
+  }
+
+  @Test
+  void editOfALostAreaWaitsForThatAreaAndReturnsInIt() throws IOException {
+    Path edits = scratch.resolve("edits");
+    Path file = backup(cluster);
+    area("create", "navy");
+    Ref<Part> pipe = partIn("navy", "frigate");
+    try (Keelson db = Keelson.connect(firm());
+        ObjectEditingSession session = db.edit(edits)) {
+      session.write("change", tx -> retag(tx, pipe, "classified change"));
+      session.write("create", tx -> tx.create(new Part("classified creation"), pipe));
+    }
+    cluster = restored(cluster, file);
+    area("create", "barge");
+    area("grant", "barge", "yard", "read");
+    Keelson db = open(firm().withArea("barge"));
+
+    try (ObjectEditingSession session = db.edit(edits)) {
+      assertThat(session.edits()).hasSize(2);
+      assertThatThrownBy(session::save)
+          .isInstanceOf(DatabaseReplacedException.class)
+          .hasMessageContaining("the area navy");
+    }
+    area("create", "navy");
+    try (ObjectEditingSession session = db.edit(edits)) {
+      for (int left = 5; left > 0 && !session.clashes().isEmpty(); left--) {
+        var clash = session.clashes().getFirst();
+        if (clash.type().equals(Clash.UNVERIFIED)) {
+          session.keepMine(clash);
+        } else {
+          session.resolve(clash, Part.class, (_, mine, _) -> mine);
+        }
+      }
+      session.save();
+    }
+
+    assertThat(seenBy(yard())).doesNotContain("classified");
+    area("grant", "navy", "yard", "read");
+    assertThat(seenBy(yard())).contains("classified change", "classified creation");
+  }
+
+  @Test
+  void importResumesOnlyInItsOwnArea() throws IOException {
+    area("create", "navy");
+    String text =
+        """
+        {"root": "frigate", "id": "p"}
+        {"id": "p", "type": "Part", "value": {"tag": "classified"}}
+        """;
+    Reporter killer =
+        message -> {
+          if (message.get().startsWith("Stored")) {
+            throw new Killed();
+          }
+        };
+    Importer mistaken = new Importer(connect(firm().withArea("ferry")), false, killer);
+    assertThatThrownBy(() -> mistaken.run(new ByteArrayInputStream(text.getBytes(UTF_8)), scratch))
+        .isInstanceOf(Killed.class);
+
+    Path file = Files.writeString(scratch.resolve("frigate.jsonl"), text);
+    keelson("import", file, "--area=navy", cluster.at()).succeeds();
+
+    assertThat(seenBy(firm())).contains("classified");
+    assertThat(seenBy(yard())).doesNotContain("classified");
+  }
+
+  @Test
+  void importStoresNothingOfAlternativesInTheArea() {
+    Ref<Part> pipe = partIn("", "main");
+    Keelson db = open(firm());
+    for (String name : List.of("classified one", "classified two")) {
+      try (ObjectEditingSession trial = db.alternative(name)) {
+        trial.write("classified label", tx -> retag(tx, pipe, "classified value"));
+      }
+    }
+    Path file = scratch.resolve("export.jsonl");
+    keelson("export", file, "--without-alternative=classified two", cluster.at()).succeeds();
+
+    keelson("import", file, "--area=ferry", cluster.at()).succeeds();
+
+    Database group = connect(yard());
+    List<String> stored =
+        group
+            .history()
+            .commitsAfter(0)
+            .flatMap(commit -> group.history().changes(commit.number()).stream())
+            .map(change -> Objects.requireNonNullElse(change.after(), new byte[0]))
+            .map(value -> new String(value, ISO_8859_1))
+            .toList();
+    assertThat(String.join("", stored)).contains("main").doesNotContain("classified");
+    assertThat(db.viewAlternative("classified one (2)").edits()).hasSize(1);
+  }
+
+  @Test
+  void copyIntoAnAreaTakesNothingThatAnAreaRefersToElsewhere() throws IOException {
+    Ref<Part> own = partIn("ferry", "main");
+    Ref<Part> secret = partIn("", "classified");
+    Keelson db = open(firm().withArea("ferry"));
+    Ref<Ship> ship = db.update(tx -> tx.create(new Ship(List.of(own, secret))));
+    Root<Ref<Ship>> sister = Root.of("sister", Ship.class);
+
+    db.copy(ship, sister, Shared.of());
+
+    assertThat(db.<Ship>read(view -> view.get(view.root(sister))).parts())
+        .hasSize(2)
+        .contains(secret)
+        .doesNotContain(own);
+    assertThat(seenBy(yard())).doesNotContain("classified");
+  }
+
+  @Test
+  void groupDuplicatesAnObjectThatRefersOutside() {
+    Ref<Part> article = partIn("", "DN50");
+    Ref<Ship> ship =
+        open(firm().withArea("ferry")).update(tx -> tx.create(new Ship(List.of(article))));
+    Keelson db = open(yard());
+
+    Ref<Ship> copy = db.update(tx -> tx.create(tx.get(ship)));
+
+    assertThat(db.<Ship>read(view -> view.get(copy)).parts()).containsExactly(article);
+  }
+
+  @Test
+  void checkFindsMembersOutsideTheirTablesAreaAndACopyMendsThem() {
+    Table<Part> parts = open(firm().withArea("ferry")).update(tx -> tx.createTable(Part.class));
+    Keelson blind = open(firm());
+    blind.write(tx -> tx.setRoot(Root.ofTable("damaged", Part.class), parts));
+    ((Client) blind.raw()).session.cache().setRights(Rights.FULL);
+    blind.write(tx -> IntStream.range(0, 600).forEach(i -> parts.create(tx, new Part("p" + i))));
+
+    assertThat(keelson("check", cluster.at()).out())
+        .containsPattern("Member \\d+ is outside all areas")
+        .containsPattern("Index node \\d+ is outside all areas");
+
+    area("copy", "ferry", "damaged", "mended");
+    Root<Table<Part>> mended = Root.ofTable("mended", Part.class);
+    assertThat(open(yard()).<Long>read(view -> view.root(mended).all(view).map(view::get).count()))
+        .isEqualTo(600);
+    Keelson db = open(firm());
+    db.write(tx -> parts.all(tx).toList().forEach(tx::delete));
+    db.dropTable(parts);
+    keelson("check", cluster.at()).succeeds();
+  }
+}
