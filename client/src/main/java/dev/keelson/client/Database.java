@@ -311,6 +311,7 @@ public interface Database extends AutoCloseable {
    *   <li>Clients with one name may hold 1,200,000 pages, among 65,536 clients.
    *   <li>The cluster may hold 1,500,000 pages, among 131,072 clients. A client that has had over
    *       32 commits in flight counts once for each 32.
+   *   <li>Groups' pages are counted apart from all others, and one group may hold 500,000.
    * </ul>
    *
    * @throws LockedException if another client holds one of them

@@ -149,12 +149,13 @@ final class RestrictedLink implements ClientLink {
     CommitRecord whole = CommitRecord.CODEC.decode(version.bytes());
     long[] written = readable(whole.written());
     long[] deleted = readable(whole.deleted());
-    boolean isWhole =
-        written.length + deleted.length == whole.written().length + whole.deleted().length;
-    boolean isInAreas =
+    long inAreas =
         Stream.of(written, deleted)
             .flatMapToLong(Arrays::stream)
-            .anyMatch(id -> Ids.page(id) != Ids.ROOT_PAGE);
+            .filter(id -> Ids.page(id) != Ids.ROOT_PAGE)
+            .count();
+    boolean isInAreas = inAreas > 0;
+    boolean isWhole = inAreas == whole.written().length + whole.deleted().length;
     CommitRecord shown =
         new CommitRecord(
             whole.millis(),

@@ -1,7 +1,9 @@
 package dev.keelson.server.ledger;
 
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Rights;
 import dev.keelson.server.wire.Claim;
+import dev.keelson.server.wire.Owner;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +14,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The claims that stand or were broken. An object is in at most one that stands. */
@@ -41,13 +45,18 @@ public final class Claims {
 
   private final NavigableMap<Long, Claim> byNumber = new TreeMap<>();
   private final NavigableSet<Claim> byExpiry;
-  private final Map<String, Holder> holders = new HashMap<>();
+  private final Map<Owner, Holder> holders = new HashMap<>();
 
   /** The standing claims' objects, by claim number. */
   private final LockedSlots slots;
 
   private long lastNumber;
   private int pages;
+
+  /** The part of all claims, and of their pages, that groups' members hold. */
+  private int countOfGroups;
+
+  private int pagesOfGroups;
 
   Claims(Image image) {
     byExpiry =
@@ -65,6 +74,8 @@ public final class Claims {
     slots = new LockedSlots(other.slots);
     lastNumber = other.lastNumber;
     pages = other.pages;
+    countOfGroups = other.countOfGroups;
+    pagesOfGroups = other.pagesOfGroups;
   }
 
   public long nextNumber() {
@@ -80,7 +91,7 @@ public final class Claims {
     return byNumber.get(number);
   }
 
-  public @Nullable Claim named(String holder, String name) {
+  public @Nullable Claim named(Owner holder, String name) {
     return holders.get(holder) instanceof Holder known ? known.byName.get(name) : null;
   }
 
@@ -91,7 +102,7 @@ public final class Claims {
   }
 
   /** In order, the claims with higher numbers: one holder's, or everyone's if that is null. */
-  public Collection<Claim> after(long number, @Nullable String holder) {
+  public Collection<Claim> after(long number, @Nullable Owner holder) {
     if (holder == null) {
       return byNumber.tailMap(number, false).values();
     }
@@ -100,7 +111,7 @@ public final class Claims {
         : List.of();
   }
 
-  public Collection<Claim> brokenOf(String holder) {
+  public Collection<Claim> brokenOf(Owner holder) {
     return holders.get(holder) instanceof Holder known ? known.broken.values() : List.of();
   }
 
@@ -108,29 +119,33 @@ public final class Claims {
     return byNumber.size();
   }
 
-  public int countOf(String holder) {
+  public int countOf(Owner holder) {
     return holders.get(holder) instanceof Holder known ? known.byName.size() : 0;
   }
 
-  /** The pages that all claims cover. A page counts once for each claim on it. */
-  public int pages() {
-    return pages;
+  /** How many claims all groups' members have, if this is one, or else all others. */
+  public int countBeside(Owner owner) {
+    return owner.isInGroup() ? countOfGroups : count() - countOfGroups;
   }
 
-  public int pagesOf(String holder) {
+  /** The pages that those claims cover. A page counts once for each claim on it. */
+  public int pagesBeside(Owner owner) {
+    return owner.isInGroup() ? pagesOfGroups : pages - pagesOfGroups;
+  }
+
+  public int pagesOf(Owner holder) {
     return holders.get(holder) instanceof Holder known ? known.pages : 0;
   }
 
   /** Adds a claim, in place of its holder's with the same name. */
   void put(Claim claim) {
-    if (named(claim.holder(), claim.name()) instanceof Claim replaced) {
+    if (named(claim.owner(), claim.name()) instanceof Claim replaced) {
       remove(replaced.number());
     }
-    Holder holder = holders.computeIfAbsent(claim.holder(), _ -> new Holder());
+    Holder holder = holders.computeIfAbsent(claim.owner(), _ -> new Holder());
     holder.byName.put(claim.name(), claim);
     holder.byNumber.put(claim.number(), claim);
-    holder.pages += claim.objects().pageCount();
-    pages += claim.objects().pageCount();
+    account(holder, claim, 1);
     byNumber.put(claim.number(), claim);
     byExpiry.add(claim);
     lastNumber = Math.max(lastNumber, claim.number());
@@ -155,25 +170,76 @@ public final class Claims {
   private Claim forget(long number) {
     Claim claim = Objects.requireNonNull(byNumber.remove(number));
     byExpiry.remove(claim);
-    Holder holder = Objects.requireNonNull(holders.get(claim.holder()));
+    Holder holder = Objects.requireNonNull(holders.get(claim.owner()));
     holder.byName.remove(claim.name());
     holder.byNumber.remove(number);
     holder.broken.remove(number);
-    holder.pages -= claim.objects().pageCount();
-    pages -= claim.objects().pageCount();
+    account(holder, claim, -1);
     if (holder.byName.isEmpty()) {
-      holders.remove(claim.holder());
+      holders.remove(claim.owner());
     }
     return claim;
   }
 
-  void breakOne(long number, String admin) {
-    Claim old = Objects.requireNonNull(byNumber.get(number));
-    put(new Claim(number, old.holder(), old.name(), old.expiryMillis(), old.objects(), admin));
+  private void account(Holder holder, Claim claim, int sign) {
+    int added = sign * claim.objects().pageCount();
+    holder.pages += added;
+    pages += added;
+    if (claim.owner().isInGroup()) {
+      countOfGroups += sign;
+      pagesOfGroups += added;
+    }
   }
 
-  void removeAllOf(String holder) {
-    List.copyOf(after(0, holder)).forEach(claim -> remove(claim.number()));
+  void breakOne(long number, String admin) {
+    Claim old = Objects.requireNonNull(byNumber.get(number));
+    put(changed(old, old.objects(), admin, old.group()));
+  }
+
+  /** Those of this name, in any group. */
+  void removeAllOf(String name) {
+    byNumber.values().stream()
+        .filter(claim -> claim.holder().equals(name))
+        .toList()
+        .forEach(claim -> remove(claim.number()));
+  }
+
+  /** Frees the objects that their holders' groups may not change. A claim keeps its others. */
+  void keepWithin(Function<String, Rights> rightsOf) {
+    for (Claim claim : List.copyOf(byNumber.values())) {
+      if (claim.owner().isInGroup()) {
+        Rights rights = rightsOf.apply(claim.group());
+        ObjectSet all = claim.objects();
+        long[] pages =
+            IntStream.range(0, all.pageCount())
+                .mapToLong(all::page)
+                .filter(rights::mayWrite)
+                .toArray();
+        if (pages.length == 0) {
+          remove(claim.number());
+        } else if (pages.length < all.pageCount()) {
+          put(
+              changed(
+                  claim, ObjectSet.ofPages(pages, all::maskOf), claim.brokenBy(), claim.group()));
+        }
+      }
+    }
+  }
+
+  /** Gives a group to the claims that were taken under a name alone. */
+  void assignGroups(Map<String, String> groupByName) {
+    for (Claim claim : List.copyOf(byNumber.values())) {
+      if (groupByName.get(claim.holder()) instanceof String group) {
+        remove(claim.number());
+        put(changed(claim, claim.objects(), claim.brokenBy(), group));
+      }
+    }
+  }
+
+  private static Claim changed(
+      Claim old, ObjectSet objects, @Nullable String brokenBy, String group) {
+    return new Claim(
+        old.number(), old.holder(), old.name(), old.expiryMillis(), objects, brokenBy, group);
   }
 
   void expire(long timeMillis) {

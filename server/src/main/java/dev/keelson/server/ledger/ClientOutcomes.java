@@ -8,6 +8,7 @@ import dev.keelson.protocol.TxId;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -142,6 +143,22 @@ public final class ClientOutcomes {
   /** The name under which the incarnation was issued, or null if it is not remembered. */
   public @Nullable String nameOf(long client) {
     return byRecentUse.get(client) instanceof Client known ? known.name : null;
+  }
+
+  /** Whose incarnation it is. The name is empty if it is not remembered. */
+  public Owner ownerOf(long client) {
+    return byRecentUse.get(client) instanceof Client known
+        ? new Owner(known.name, known.group)
+        : new Owner("", "");
+  }
+
+  /** The group of each name. It is empty if the name's incarnations are not all of one group. */
+  Map<String, String> groupsByName() {
+    Map<String, String> groups = new HashMap<>();
+    byRecentUse
+        .values()
+        .forEach(client -> groups.merge(client.name, client.group, (a, b) -> a.equals(b) ? a : ""));
+    return groups;
   }
 
   /** The group of the certificate with which it was issued, or empty. */

@@ -14,6 +14,7 @@ import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
@@ -342,6 +343,15 @@ public final class Ledger {
         : rules.checkWrites(commit.deleted());
   }
 
+  /** Whose claims are this owner's. Before version 0.8, a claim belongs to a name alone. */
+  public Owner claimant(Owner owner) {
+    return version().includes(FormatVersion.V0_8) ? owner : new Owner(owner.name(), "");
+  }
+
+  public Owner claimantOf(long client) {
+    return claimant(clients().ownerOf(client));
+  }
+
   /** Oldest first. */
   public List<TakeOver> takeOvers() {
     return takeOvers;
@@ -634,6 +644,7 @@ public final class Ledger {
       case Command.SetAreas set -> {
         areas = set.areas();
         rights.clear();
+        endWhatRightsForbid();
       }
       case Command.Epoch opened -> {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
@@ -702,7 +713,12 @@ public final class Ledger {
         }
       }
       case Command.Upgrade(int format) -> {
+        boolean claimsHadGroups = version().includes(FormatVersion.V0_8);
         releases = new Releases(format, releases.oldestClient());
+        if (!claimsHadGroups && version().includes(FormatVersion.V0_8)) {
+          claims.assignGroups(clients.groupsByName());
+          endWhatRightsForbid();
+        }
         rehearsalChangedBaselines |= notesBaselineChanges() && !history.hasJustRestoredBaselines();
       }
       case Command.OldestClient(ReleaseNumber oldest) ->
@@ -748,11 +764,20 @@ public final class Ledger {
       case Command.AddSite(SiteAddress site) ->
           sites = Stream.concat(sitesBut(site.name()), Stream.of(site)).toList();
       case Command.TakeClaim take -> {
-        locks.onClaimed(take.claim().holder(), take.claim().objects().toArray());
+        locks.onClaimed(
+            client -> claimantOf(client).equals(take.claim().owner()),
+            take.claim().objects().toArray());
         claims.put(take.claim());
       }
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
+    }
+  }
+
+  private void endWhatRightsForbid() {
+    if (version().includes(FormatVersion.V0_8)) {
+      locks.keepWithin(this::rightsOf);
+      claims.keepWithin(this::rightsOf);
     }
   }
 

@@ -1,13 +1,16 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.Areas.Right;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Since;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,6 +23,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +59,7 @@ public final class Locks {
   private static final class Holder {
     final long number;
     final long client;
-    final String name;
+    final Owner owner;
     final Long2ObjectLinkedOpenHashMap<Command.Lock> locks;
 
     /** By object, how many of its locks cover it besides the first. */
@@ -71,10 +76,10 @@ public final class Locks {
     int objects;
     int pages;
 
-    Holder(long number, long client, String name) {
+    Holder(long number, long client, Owner owner) {
       this.number = number;
       this.client = client;
-      this.name = name;
+      this.owner = owner;
       locks = new Long2ObjectLinkedOpenHashMap<>(1);
       overlaps = new Long2IntOpenHashMap(0);
     }
@@ -82,7 +87,7 @@ public final class Locks {
     Holder(Holder other) {
       number = other.number;
       client = other.client;
-      name = other.name;
+      owner = other.owner;
       locks = other.locks.clone();
       overlaps = other.overlaps.clone();
       highestLock = other.highestLock;
@@ -95,11 +100,15 @@ public final class Locks {
 
   private final NavigableMap<Long, Holder> holders = new TreeMap<>();
   private final Long2ObjectOpenHashMap<Holder> byNumber = new Long2ObjectOpenHashMap<>();
-  private final Map<String, Integer> pagesByName = new HashMap<>();
+
+  /** By the name of those in no group, or by group, the pages that locks cover. No value is 0. */
+  private final Map<Owner, Integer> pagesByAccount = new HashMap<>();
+
   private final LockedSlots slots;
   private final ClientOutcomes clients;
   private long lastNumber;
   private int pages;
+  private int pagesOfGroups;
   private long nowMillis;
 
   Locks(List<Image> images, ClientOutcomes clients, long nowMillis) {
@@ -120,16 +129,25 @@ public final class Locks {
     holders.putAll(other.holders);
     holders.replaceAll((_, holder) -> new Holder(holder));
     holders.values().forEach(holder -> byNumber.put(holder.number, holder));
-    pagesByName.putAll(other.pagesByName);
+    pagesByAccount.putAll(other.pagesByAccount);
     lastNumber = other.lastNumber;
     pages = other.pages;
+    pagesOfGroups = other.pagesOfGroups;
     nowMillis = other.nowMillis;
   }
 
   /** The name of the client that has locked the object, unless that is nobody or this client. */
   public @Nullable String holderAgainst(long client, long id) {
     Holder holder = byNumber.get(slots.holderOf(id));
-    return holder == null || holder.client == client || hasLapsed(holder) ? null : holder.name;
+    return holder == null || holder.client == client || hasLapsed(holder)
+        ? null
+        : holder.owner.name();
+  }
+
+  /** The client that has locked the object, or 0. */
+  public long clientOn(long id) {
+    Holder holder = byNumber.get(slots.holderOf(id));
+    return holder == null || hasLapsed(holder) ? 0 : holder.client;
   }
 
   public boolean isEmpty() {
@@ -145,10 +163,10 @@ public final class Locks {
     return holders.values().stream().anyMatch(this::hasLapsed);
   }
 
-  /** The part of {@link #pages} that is under lapsed locks of clients with such names. */
-  public int lapsedPages(Predicate<String> names) {
+  /** The part of {@link #pages} that is under lapsed locks of such owners. */
+  public int lapsedPages(Predicate<Owner> owners) {
     return holders.values().stream()
-        .filter(holder -> hasLapsed(holder) && names.test(holder.name))
+        .filter(holder -> hasLapsed(holder) && owners.test(holder.owner))
         .mapToInt(holder -> holder.pages)
         .sum();
   }
@@ -179,9 +197,34 @@ public final class Locks {
     return pages;
   }
 
-  /** The part of {@link #pages} that the clients with this name hold. */
-  public int pagesHeldBy(String name) {
-    return pagesByName.getOrDefault(name, 0);
+  /**
+   * The part of {@link #pages} that all groups' members hold, if this is one, or else all others.
+   */
+  public int pagesBeside(Owner owner) {
+    return owner.isInGroup() ? pagesOfGroups : pages - pagesOfGroups;
+  }
+
+  /** The part of {@link #pages} that counts against this owner. */
+  public int pagesHeldBy(Owner owner) {
+    return pagesByAccount.getOrDefault(accountOf(owner), 0);
+  }
+
+  /** The members of a group share their room for locks. */
+  public static Owner accountOf(Owner owner) {
+    return owner.isInGroup() ? new Owner("", owner.group()) : owner;
+  }
+
+  /** Ends each lock on an object that its holder's group may not change. */
+  void keepWithin(Function<String, Rights> rightsOf) {
+    for (Holder holder : List.copyOf(holders.values())) {
+      if (holder.owner.isInGroup()) {
+        RequestRights rights = new RequestRights(rightsOf.apply(holder.owner.group()));
+        holder.locks.values().stream()
+            .filter(lock -> rights.check(lock.objects(), Right.WRITE) != null)
+            .toList()
+            .forEach(lock -> remove(holder.client, lock.lock()));
+      }
+    }
   }
 
   void add(Command.Lock lock, long timeMillis) {
@@ -242,10 +285,10 @@ public final class Locks {
     }
   }
 
-  /** The same for a claim, which may share objects with the locks of its own name. */
-  void onClaimed(String name, long[] ids) {
+  /** The same for a claim, which may share objects with the locks of its own holder. */
+  void onClaimed(LongPredicate isOwnClient, long[] ids) {
     for (long id : ids) {
-      if (lapsedHolderOf(id) instanceof Holder holder && !holder.name.equals(name)) {
+      if (lapsedHolderOf(id) instanceof Holder holder && !isOwnClient.test(holder.client)) {
         end(holder.client);
       }
     }
@@ -294,8 +337,7 @@ public final class Locks {
   }
 
   private Holder begin(long client) {
-    Holder holder =
-        new Holder(++lastNumber, client, Objects.requireNonNullElse(clients.nameOf(client), ""));
+    Holder holder = new Holder(++lastNumber, client, clients.ownerOf(client));
     byNumber.put(holder.number, holder);
     clients.setHoldsLocks(client, true);
     return holder;
@@ -331,8 +373,9 @@ public final class Locks {
     holder.objects += objects;
     holder.pages += added;
     pages += added;
-    pagesByName.compute(
-        holder.name,
+    pagesOfGroups += holder.owner.isInGroup() ? added : 0;
+    pagesByAccount.compute(
+        accountOf(holder.owner),
         (_, held) -> {
           int sum = added + (held == null ? 0 : held);
           return sum == 0 ? null : sum;

@@ -90,6 +90,9 @@ public final class SequencerLimits {
   /** One user's clients leave room for other users. */
   public static final int MAX_LOCKED_PAGES_PER_NAME = 1_200_000;
 
+  /** All groups have as much room again, and no one group makes the others small holders. */
+  public static final int MAX_LOCKED_PAGES_PER_GROUP = 500_000;
+
   /**
    * Past this many locked pages in all, only small holders get more, so they are never shut out.
    */

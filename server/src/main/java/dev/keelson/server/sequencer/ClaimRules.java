@@ -11,6 +11,8 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
+import dev.keelson.server.wire.Principal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,16 +28,17 @@ final class ClaimRules {
   private ClaimRules() {}
 
   /** Carries out a call at the end of the log, in an entry that is open. */
-  static Reply carryOut(SpeculativeState speculative, String caller, ClaimCall call) {
+  static Reply carryOut(SpeculativeState speculative, Principal who, ClaimCall call) {
     Ledger ledger = speculative.ledger();
+    Owner caller = ledger.claimant(new Owner(who.name(), who.group()));
     Claims claims = ledger.claims();
     return switch (call) {
       case ClaimCall.Change change -> change(speculative, caller, change);
       case ClaimCall.Break(long number) -> {
         if (claims.numbered(number) instanceof Claim claim && claim.stands()) {
-          speculative.log(new Command.BreakClaim(number, caller));
+          speculative.log(new Command.BreakClaim(number, caller.name()));
         }
-        yield listing(ledger, Stream.ofNullable(claims.numbered(number)), ObjectSet.EMPTY);
+        yield listing(ledger, caller, Stream.ofNullable(claims.numbered(number)), ObjectSet.EMPTY);
       }
       case ClaimCall.After(long number, boolean ownOnly) -> {
         List<Claim> some = new ArrayList<>();
@@ -45,31 +48,32 @@ final class ClaimRules {
             break;
           }
         }
-        yield listing(ledger, some.stream(), ObjectSet.EMPTY);
+        yield listing(ledger, caller, some.stream(), ObjectSet.EMPTY);
       }
       case ClaimCall.Broken(ObjectSet among) ->
           listing(
               ledger,
+              caller,
               claims.brokenOf(caller).stream()
                   .filter(claim -> among == null || claim.objects().intersects(among))
                   .limit(1),
               ObjectSet.EMPTY);
       case ClaimCall.On(long id) ->
-          listing(ledger, Stream.ofNullable(claims.on(id)), ObjectSet.EMPTY);
+          listing(ledger, caller, Stream.ofNullable(claims.on(id)), ObjectSet.EMPTY);
       case ClaimCall.Show(long number) ->
           claims.numbered(number) instanceof Claim claim
-              ? listing(ledger, Stream.of(claim), claim.objects())
-              : listing(ledger, Stream.empty(), ObjectSet.EMPTY);
+              ? listing(ledger, caller, Stream.of(claim), claim.objects())
+              : listing(ledger, caller, Stream.empty(), ObjectSet.EMPTY);
     };
   }
 
   /** Why claims forbid this commit, or null. */
-  static @Nullable Refused checkCommit(
-      Ledger ledger, String name, Command.Commit commit, ObjectSet reads) {
+  static @Nullable Refused checkCommit(Ledger ledger, Command.Commit commit, ObjectSet reads) {
     if (ledger.claims().count() == 0) {
       return null;
     }
-    Collection<Claim> brokenClaims = ledger.claims().brokenOf(name);
+    long client = commit.id().client();
+    Collection<Claim> brokenClaims = ledger.claims().brokenOf(ledger.claimantOf(client));
     ObjectSet written = brokenClaims.isEmpty() ? ObjectSet.EMPTY : ObjectSet.of(commit.written());
     for (Claim broken : brokenClaims) {
       if (broken.objects().intersects(reads) || broken.objects().intersects(written)) {
@@ -79,24 +83,25 @@ final class ClaimRules {
                 .formatted(broken.name(), broken.brokenBy()));
       }
     }
-    Refused refusal = checkUnclaimed(ledger, name, commit.written());
-    return refusal != null ? refusal : checkUnclaimed(ledger, name, commit.deleted());
+    Refused refusal = checkUnclaimed(ledger, client, commit.written());
+    return refusal != null ? refusal : checkUnclaimed(ledger, client, commit.deleted());
   }
 
   /** The refusal that names another holder's claim on one of these objects, or null. */
-  static @Nullable Refused checkUnclaimed(Ledger ledger, String name, long[] ids) {
+  static @Nullable Refused checkUnclaimed(Ledger ledger, long client, long[] ids) {
     for (long id : ids) {
-      if (ledger.claims().on(id) instanceof Claim claim && !claim.holder().equals(name)) {
+      if (ledger.claims().on(id) instanceof Claim claim
+          && !claim.owner().equals(ledger.claimantOf(client))) {
         return claim.refusalFor(id);
       }
     }
     return null;
   }
 
-  private static Reply change(
-      SpeculativeState speculative, String caller, ClaimCall.Change change) {
+  private static Reply change(SpeculativeState speculative, Owner caller, ClaimCall.Change change) {
     Ledger ledger = speculative.ledger();
-    if (Validator.checkOwner(ledger, change.id().client(), caller) instanceof Refused refusal) {
+    if (Validator.checkOwner(ledger, change.id().client(), caller.name())
+        instanceof Refused refusal) {
       return refusal;
     } else if (ledger.clients().outcome(change.id()) != null) {
       return new Reply.Fenced();
@@ -115,18 +120,19 @@ final class ClaimRules {
   }
 
   private static Reply take(
-      SpeculativeState speculative, String caller, ClaimCall.Take take, @Nullable Claim old) {
+      SpeculativeState speculative, Owner caller, ClaimCall.Take take, @Nullable Claim old) {
     Ledger ledger = speculative.ledger();
     // A broken claim's number is not used again, so a delayed break cannot hit the new one.
     long number = old != null && old.stands() ? old.number() : ledger.claims().nextNumber();
     Claim claim =
         new Claim(
             number,
-            caller,
+            caller.name(),
             take.name(),
             ledger.timeMillis() + take.lifeMillis(),
             take.objects(),
-            null);
+            null,
+            caller.group());
     Refused refusal = checkQuota(ledger.claims(), claim, old);
     if (refusal == null) {
       refusal = checkFree(ledger, claim);
@@ -135,21 +141,24 @@ final class ClaimRules {
       return refusal;
     }
     speculative.log(new Command.TakeClaim(claim));
-    return listing(ledger, Stream.of(claim), ObjectSet.EMPTY);
+    return listing(ledger, caller, Stream.of(claim), ObjectSet.EMPTY);
   }
 
   private static @Nullable Refused checkQuota(Claims claims, Claim claim, @Nullable Claim old) {
     int added = old == null ? 1 : 0;
     int pages = claim.objects().pageCount() - (old == null ? 0 : old.objects().pageCount());
-    if (claims.countOf(claim.holder()) + added > SequencerLimits.MAX_CLAIMS_PER_NAME
-        || claims.pagesOf(claim.holder()) + pages > SequencerLimits.MAX_CLAIMED_PAGES_PER_NAME) {
+    if (claims.countOf(claim.owner()) + added > SequencerLimits.MAX_CLAIMS_PER_NAME
+        || claims.pagesOf(claim.owner()) + pages > SequencerLimits.MAX_CLAIMED_PAGES_PER_NAME) {
       return limit(
           claim.holder(),
           SequencerLimits.MAX_CLAIMS_PER_NAME,
           SequencerLimits.MAX_CLAIMED_PAGES_PER_NAME);
-    } else if (claims.count() + added > SequencerLimits.MAX_CLAIMS
-        || claims.pages() + pages > SequencerLimits.MAX_CLAIMED_PAGES) {
-      return limit("The cluster", SequencerLimits.MAX_CLAIMS, SequencerLimits.MAX_CLAIMED_PAGES);
+    } else if (claims.countBeside(claim.owner()) + added > SequencerLimits.MAX_CLAIMS
+        || claims.pagesBeside(claim.owner()) + pages > SequencerLimits.MAX_CLAIMED_PAGES) {
+      return limit(
+          claim.owner().isInGroup() ? "All groups together" : "The cluster",
+          SequencerLimits.MAX_CLAIMS,
+          SequencerLimits.MAX_CLAIMED_PAGES);
     }
     return null;
   }
@@ -162,24 +171,27 @@ final class ClaimRules {
           && other.number() != claim.number()) {
         return other.refusalFor(id);
       } else if (ledger.locks().holderAgainst(0, id) instanceof String holder
-          && !holder.equals(claim.holder())) {
+          && !ledger.claimantOf(ledger.locks().clientOn(id)).equals(claim.owner())) {
         return Validator.locked(id, holder);
       }
     }
     return null;
   }
 
-  private static Reply listing(Ledger ledger, Stream<Claim> claims, ObjectSet objects) {
+  private static Reply listing(
+      Ledger ledger, Owner caller, Stream<Claim> claims, ObjectSet objects) {
     return new Reply.Claims(
-        claims.map(claim -> summary(claim, ledger.timeMillis())).toList(), objects);
+        claims.map(claim -> summary(claim, caller, ledger.timeMillis())).toList(), objects);
   }
 
-  private static Reply.ClaimSummary summary(Claim claim, long timeMillis) {
+  /** The name and size of another's claim may tell a group of other ships. */
+  private static Reply.ClaimSummary summary(Claim claim, Owner caller, long timeMillis) {
+    boolean isShown = !caller.isInGroup() || claim.owner().equals(caller);
     return new Reply.ClaimSummary(
         claim.number(),
         claim.holder(),
-        claim.name(),
-        claim.objects().size(),
+        isShown ? claim.name() : "",
+        isShown ? claim.objects().size() : 0,
         claim.expiryMillis() - timeMillis,
         claim.brokenBy());
   }

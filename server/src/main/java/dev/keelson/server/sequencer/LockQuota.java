@@ -6,11 +6,13 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Locks;
 import dev.keelson.server.limits.SequencerLimits;
+import dev.keelson.server.wire.Owner;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out the memory for locks, which is counted in pages. Large holders are refused first, and
  * then the busiest name, so neither one client nor one user's many clients can shut the rest out.
+ * Groups are counted apart from all others, and so take none of their room.
  */
 final class LockQuota {
 
@@ -24,26 +26,32 @@ final class LockQuota {
   }
 
   /** The limit that the lock would pass together with other clients' locks, or null. */
-  static @Nullable Refused checkShared(Locks locks, String name, Request.Lock request) {
-    return checkPages(locks, name, request, locks.pages(), locks.pagesHeldBy(name))
+  static @Nullable Refused checkShared(Locks locks, Owner owner, Request.Lock request) {
+    return checkPages(locks, owner, request, locks.pagesBeside(owner), locks.pagesHeldBy(owner))
             instanceof Refused refusal
         ? refusal
         : locks.checkRoomForHolder(request.client());
   }
 
   /** The limit on pages that the lock would pass even if all lapsed locks were ended, or null. */
-  static @Nullable Refused checkWithoutLapsed(Locks locks, String name, Request.Lock request) {
+  static @Nullable Refused checkWithoutLapsed(Locks locks, Owner owner, Request.Lock request) {
     return checkPages(
         locks,
-        name,
+        owner,
         request,
-        locks.pages() - locks.lapsedPages(_ -> true),
-        locks.pagesHeldBy(name) - locks.lapsedPages(name::equals));
+        locks.pagesBeside(owner)
+            - locks.lapsedPages(other -> other.isInGroup() == owner.isInGroup()),
+        locks.pagesHeldBy(owner)
+            - locks.lapsedPages(other -> Locks.accountOf(other).equals(Locks.accountOf(owner))));
   }
 
   private static @Nullable Refused checkPages(
-      Locks locks, String name, Request.Lock request, int allPages, int pagesOfName) {
+      Locks locks, Owner owner, Request.Lock request, int allPages, int pagesOfName) {
     int pages = request.objects().pageCount();
+    int most =
+        owner.isInGroup()
+            ? SequencerLimits.MAX_LOCKED_PAGES_PER_GROUP
+            : SequencerLimits.MAX_LOCKED_PAGES_PER_NAME;
     if (objectsAfter(locks, request) > SequencerLimits.SMALL_HOLDER_OBJECTS
         && allPages > SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS) {
       return limit(
@@ -51,13 +59,10 @@ final class LockQuota {
               .formatted(
                   SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS,
                   SequencerLimits.SMALL_HOLDER_OBJECTS));
-    } else if (pagesOfName + pages > SequencerLimits.MAX_LOCKED_PAGES_PER_NAME) {
+    } else if (pagesOfName + pages > most) {
       return limit(
-          "The locks of "
-              + name
-              + " may cover "
-              + SequencerLimits.MAX_LOCKED_PAGES_PER_NAME
-              + " pages at most");
+          "The locks of %s may cover %d pages at most"
+              .formatted(owner.isInGroup() ? "the group " + owner.group() : owner.name(), most));
     } else if (allPages + pages > SequencerLimits.MAX_LOCKED_PAGES) {
       return limit(
           "The cluster's locks may cover " + SequencerLimits.MAX_LOCKED_PAGES + " pages at most");

@@ -19,6 +19,7 @@ import dev.keelson.server.sequencer.DeferredCommits.Showing;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
@@ -417,7 +418,8 @@ final class Sequencer {
       case Request.Lock lock -> lock(name, lock);
       case Request.Unlock unlock -> unlock(name, unlock);
       case Request.CheckLock(long client, long lock) -> leases.confirm(client, lock);
-      case Request.Claims claims -> ClaimRules.carryOut(speculative, name, claims.call());
+      case Request.Claims claims ->
+          ClaimRules.carryOut(speculative, forward.principal(), claims.call());
       case Request.Inspect inspect ->
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
               ? new Reply.Holder(holder)
@@ -566,13 +568,15 @@ final class Sequencer {
       return refusal;
     }
     long[] ids = request.objects().toArray();
+    Owner owner = ledger.clients().ownerOf(request.client());
     if (Validator.checkUnlocked(ledger, request.client(), ids) instanceof Refused refusal) {
       return refusal;
-    } else if (ClaimRules.checkUnclaimed(ledger, name, ids) instanceof Refused refusal) {
+    } else if (ClaimRules.checkUnclaimed(ledger, request.client(), ids)
+        instanceof Refused refusal) {
       return refusal;
-    } else if (LockQuota.checkShared(ledger.locks(), name, request) instanceof Refused refusal) {
+    } else if (LockQuota.checkShared(ledger.locks(), owner, request) instanceof Refused refusal) {
       if (!ledger.locks().anyHaveLapsed()
-          || LockQuota.checkWithoutLapsed(ledger.locks(), name, request) != null) {
+          || LockQuota.checkWithoutLapsed(ledger.locks(), owner, request) != null) {
         return refusal;
       }
       speculative.log(new Command.LockGrace(0)); // A silent client's locks take nobody's room.

@@ -54,7 +54,7 @@ final class Validator {
       objection = checkOwnLocks(request, ledger);
     }
     if (objection == null) {
-      objection = ClaimRules.checkCommit(ledger, request.name(), commit, request.reads());
+      objection = ClaimRules.checkCommit(ledger, commit, request.reads());
     }
     if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.written());
@@ -63,7 +63,7 @@ final class Validator {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
     if (objection == null) {
-      objection = ClaimRules.checkUnclaimed(ledger, request.name(), commit.wholes());
+      objection = ClaimRules.checkUnclaimed(ledger, commit.id().client(), commit.wholes());
     }
     if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.wholes());

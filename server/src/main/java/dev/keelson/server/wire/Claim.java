@@ -1,11 +1,13 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Objects that only clients with one name may change.
+ * Objects that only clients with one name and group may change.
  *
  * @param number unique in the database. A claim keeps it while it is renewed.
  * @param expiryMillis on the log's clock
@@ -18,8 +20,24 @@ public record Claim(
     String name,
     long expiryMillis,
     ObjectSet objects,
-    @Nullable String brokenBy) {
+    @Nullable String brokenBy,
+    @Since(FormatVersion.V0_8) String group) {
   private static final String BEFORE_NAME = ", as \"";
+
+  /** One whose holder is in no group. */
+  public Claim(
+      long number,
+      String holder,
+      String name,
+      long expiryMillis,
+      ObjectSet objects,
+      @Nullable String brokenBy) {
+    this(number, holder, name, expiryMillis, objects, brokenBy, "");
+  }
+
+  public Owner owner() {
+    return new Owner(holder, group);
+  }
 
   public boolean stands() {
     return brokenBy == null;

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Areas.Right;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
@@ -23,10 +24,13 @@ import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +160,77 @@ class AreaGuardsTest {
     assertThat(member.ask(new Request.Claims(new ClaimCall.On(ship))))
         .isInstanceOf(Reply.Claims.class);
     assertRefused(member.ask(member.transaction(put(ship, "x"))), Reason.LOCKED);
+  }
+
+  @Test
+  void messageOfACommitThatAlsoChangedARootIsHidden() {
+    long commit =
+        commitWithSecretMessage(blind(Ids.of(Ids.ROOT_PAGE, 3), "x"), blind(ship, "plate"));
+
+    var log = (Reply.Scanned) connectMember().ask(new Request.Log(commit - 1, 1));
+
+    assertThat(CommitRecord.CODEC.decode(log.versions().getFirst().bytes()).message())
+        .isEqualTo(CommitRecord.PARTLY_HIDDEN);
+  }
+
+  @Test
+  void namesakeNeitherSeesNorUsesNorEndsAnothersClaim() {
+    Client firmsBob = cluster.connect(1, "bob");
+    long second = createIn("second", Right.WRITE, "frame");
+    claim(firmsBob, 1, "main", outside);
+    claim(firmsBob, 2, SECRET, ship);
+
+    var own = (Reply.Claims) member.ask(new Request.Claims(new ClaimCall.After(0, true)));
+    assertThat(own.claims()).isEmpty();
+    member.ask(new Request.Claims(new ClaimCall.On(ship)));
+    assertRefused(member.ask(member.transaction(blind(ship, "x"))), Reason.LOCKED);
+    assertRefused(member.ask(member.locking(1, ship)), Reason.LOCKED);
+    claim(member, 1, "main", second);
+
+    assertRefused(admin.ask(admin.transaction(blind(outside, "x"))), Reason.LOCKED);
+    assertRefused(firmsBob.ask(firmsBob.transaction(blind(second, "x"))), Reason.LOCKED);
+  }
+
+  @Test
+  void withdrawalFreesWhatWasLockedOrClaimedThereAndNothingElse() {
+    long kept = createIn("second", Right.WRITE, "frame");
+    admin.commit(blind(ship + 1, "pipe"), blind(ship + 2, "pipe"), blind(kept + 1, "pipe"));
+    assertThat(member.ask(member.locking(1, ship))).isEqualTo(Reply.DONE);
+    assertThat(member.ask(member.locking(2, kept))).isEqualTo(Reply.DONE);
+    claim(member, 1, "one", ship + 1);
+    claim(member, 2, "both", ship + 2, kept + 1);
+
+    grant("ship", Right.READ);
+
+    admin.commit(blind(ship, "x"), blind(ship + 1, "x"), blind(ship + 2, "x"));
+    assertRefused(admin.ask(admin.transaction(blind(kept, "x"))), Reason.LOCKED);
+    assertRefused(admin.ask(admin.transaction(blind(kept + 1, "x"))), Reason.LOCKED);
+  }
+
+  @Test
+  void groupsLocksTakeNoneOfTheOthersRoom() {
+    int pages = Limits.LOCKED_OBJECTS;
+    for (int i = 0; i <= SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS / pages; i++) {
+      Client client = new Client(cluster, 2, "bob", "yard").open();
+      long first = Ids.page(ship) + (long) i * pages + 1;
+      client.ask(lockOfPages(client, first, pages));
+    }
+
+    assertThat(
+            admin.ask(
+                lockOfPages(admin, Ids.page(outside), 2 * SequencerLimits.SMALL_HOLDER_OBJECTS)))
+        .isEqualTo(Reply.DONE);
+  }
+
+  private static Request.Lock lockOfPages(Client client, long first, int count) {
+    ObjectSet objects = ObjectSet.ofPages(LongStream.range(first, first + count).toArray(), _ -> 1);
+    return new Request.Lock(client.id, 1, objects, client.stamp());
+  }
+
+  private static void claim(Client client, long sequence, String name, long... ids) {
+    var take =
+        new ClaimCall.Take(new TxId(client.id, 9, sequence), name, 60_000, ObjectSet.of(ids));
+    assertThat(client.ask(new Request.Claims(take))).isInstanceOf(Reply.Claims.class);
   }
 
   @Test
@@ -304,7 +379,11 @@ class AreaGuardsTest {
     firm.commit(blind(outside, SECRET), blind(other, SECRET));
     firm.fetch(firm.through, pageOf(outside), pageOf(other));
     firm.commit(blind(outside, SECRET + 2), blind(other, SECRET + 2));
-    Request.Commit both = admin.transaction(blind(ship, "frame"), blind(other, SECRET + 3));
+    return commitWithSecretMessage(blind(ship, "frame"), blind(other, SECRET + 3));
+  }
+
+  private long commitWithSecretMessage(Write... writes) {
+    Request.Commit both = admin.transaction(writes);
     var described =
         new Request.Commit(
             both.id(),

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class LapsedLocksTest {
     ledger.apply(new Command.LockGrace(0));
 
     assertThat(ledger.locks().anyHaveLapsed()).isFalse();
-    assertThat(ledger.locks().pagesHeldBy("ann")).isZero();
+    assertThat(ledger.locks().pagesHeldBy(new Owner("ann", ""))).isZero();
     assertThat(ledger.locks().holderAgainst(ANN, PART + 1)).isEqualTo("bob");
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Owner;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -124,7 +125,7 @@ class LedgerTest {
         ledger.apply(new Command.Unlock(client, lock));
       }
       assertThat(ledger.locks().holderAgainst(0, 128 + client)).isNull();
-      assertThat(ledger.locks().pagesHeldBy("user" + client)).isZero();
+      assertThat(ledger.locks().pagesHeldBy(new Owner("user" + client, ""))).isZero();
     }
     assertThat(ledger.locks().pages()).isZero();
   }

@@ -1,0 +1,15 @@
+# A group used up the firm's room for locks
+
+**Found by** an independent model tester.
+
+**How it showed.** A group locked a million unused pages of its area. The firm could then lock only 1,000 objects, on any ship. Ten members could likewise have used up the room for claims.
+
+**Cause.** One quota served all.
+
+**Fix.** Groups' locks and claims are counted apart from all others, with the same limits. One group may lock 500,000 pages, so it cannot make another a small holder.
+
+**A wrong first idea.** Refusing locks on pages that were never handed out does not help, since a group can have any number handed out.
+
+**Cost.** At worst the ledger holds twice as many locks and claims. A group's members share 500,000 pages, where each name had 1,200,000. The bound on clients that hold locks, 131,072, is still shared.
+
+**Test.** `AreaGuardsTest.groupsLocksTakeNoneOfTheOthersRoom`, which failed without the fix.
