@@ -138,6 +138,47 @@ class ObjectPagesTest {
   }
 
   @Test
+  void aNameOpensTheObjectThatGetPrints() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect());
+      long plain = db.update(tx -> tx.create(new Tank("plain"))).id();
+      List<String> names = List.of("1042", "spare", "spare ", Long.toString(plain));
+      for (String name : names) {
+        db.write(
+            tx -> tx.setRoot(Root.of(name, Tank.class), tx.create(new Tank("(" + name + ")"))));
+      }
+      String node = cluster.addresses().getFirst();
+      String page = "http://" + node + "/objects?id=";
+      for (String name : names) {
+        String printed = "(" + name + ")";
+        assertThat(Run.keelson("get", name, "--cluster=" + node).succeeds()).contains(printed);
+        assertThat(browse(page + URLEncoder.encode(name, UTF_8))).contains("<q>" + printed);
+      }
+      assertThat(browse(page + plain + "&byId")).contains("<q>plain</q>");
+    }
+  }
+
+  @Test
+  void aSearchThatQueryFindsAmbiguousIsRefused() throws Exception {
+    record Narrow(float gap) {}
+    record Wide(double gap) {}
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect());
+      Table<Narrow> table =
+          db.update(
+              tx -> tx.createTable(Narrow.class, KeyIndex.of(Narrow.class, "gap", Float.class)));
+      db.write(tx -> tx.setRoot(Root.ofTable("gaps", Narrow.class), table));
+      Table<Wide> same = db.read(view -> view.root(Root.ofTable("gaps", Wide.class)));
+      db.addIndex(same, KeyIndex.of(Wide.class, "gap", Double.class));
+      String node = cluster.addresses().getFirst();
+
+      Run.keelson("query", "gaps", "--key=gap=0.1", "--cluster=" + node).failsWith("several types");
+      assertThat(browse("http://" + node + "/objects?id=gaps&by=gap&key=0.1"))
+          .contains("several types");
+    }
+  }
+
+  @Test
   void aTablesPageFindsItsMembersByKey() throws Exception {
     try (TestDatabase cluster = TestDatabase.start();
         var browsers = Executors.newFixedThreadPool(3)) {
@@ -288,9 +329,11 @@ class ObjectPagesTest {
       long kept = db.history().keep("first").commit();
       long expired = db.write(tx -> tx.put(id, new byte[] {2}));
       long deletion = db.write(tx -> tx.delete(id));
+      long old = db.update(tx -> tx.create("old".getBytes(UTF_8)));
+      long creation = db.history().newest();
       long filler = db.update(tx -> tx.createApart(new byte[0]));
       Random random = new Random(1);
-      while (db.history().oldest() <= deletion) {
+      while (db.history().oldest() <= creation) {
         byte[] value = new byte[1 << 20];
         random.nextBytes(value);
         db.write(tx -> tx.overwrite(filler, value));
@@ -303,6 +346,14 @@ class ObjectPagesTest {
       assertThat(get(cluster.address(1), "/history.json?id=" + id).body())
           .contains("expired", "\"commit\":" + deletion + ",")
           .doesNotContain("\"commit\":" + expired + ",");
+
+      db.write(tx -> tx.put(old, "new".getBytes(UTF_8)));
+      String objects = "http://" + cluster.address(1) + "/objects";
+      var link =
+          Pattern.compile("href=\"objects([^\"]+)\">" + creation + "<")
+              .matcher(browse(objects + "?id=" + old));
+      assertThat(link.find()).isTrue();
+      assertThat(browse(objects + link.group(1).replace("&amp;", "&"))).contains("6f 6c 64");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import dev.keelson.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,10 @@ public record ClientOptions(
     addresses = List.copyOf(addresses);
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("Give at least one node's address, as host:port");
+    }
+    if (name.length() > Limits.NAME_CHARS) {
+      throw new LimitExceededException(
+          "A client's name may have " + Limits.NAME_CHARS + " characters at most");
     }
     if (cacheBytes < 0 || !timeout.isPositive()) {
       throw new IllegalArgumentException("cacheBytes must not be negative, and timeout positive");

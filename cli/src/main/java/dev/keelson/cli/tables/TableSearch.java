@@ -126,10 +126,10 @@ public final class TableSearch {
 
   private static JsonNode valueOf(KeyField field, String text) {
     if (field.order() == KeyField.Order.NONE) {
-      if (!text.matches("\\d{1,18}")) {
+      if (!text.matches("#?\\d{1,18}")) {
         throw misfit(text, "an object's id", field.path());
       }
-      return Document.reference(Long.parseLong(text));
+      return Document.reference(Long.parseLong(text.replace("#", "")));
     }
     return switch (field.type()) {
       case TEXT, REFERENCE -> TextNode.valueOf(text);

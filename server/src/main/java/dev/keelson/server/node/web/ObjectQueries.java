@@ -70,7 +70,8 @@ final class ObjectQueries {
   String history(long id) {
     List<Version> versions = new ArrayList<>();
     boolean isKept = unlessTooOld(() -> findVersions(id, versions));
-    isKept &= !dropExpired(versions);
+    long earliest = earliest();
+    isKept &= !dropExpired(versions, earliest);
     Map<Long, CommitRecord> commits = new HashMap<>();
     var _ = unlessTooOld(() -> findCommits(versions, commits));
 
@@ -79,7 +80,9 @@ final class ObjectQueries {
         "earlier", !isKept ? "expired" : versions.size() < VERSIONS_AT_ONCE ? "none" : "more");
     ArrayNode rows = result.putArray("versions");
     for (Version version : versions) {
-      ObjectNode row = describe(rows, version);
+      // The oldest that is kept may have been written before the history begins.
+      ObjectNode row =
+          describe(rows, version).put("readableAt", Math.max(version.number(), earliest));
       if (commits.get(version.number()) instanceof CommitRecord made) {
         row.put("millis", made.millis())
             .put("author", made.author())
@@ -94,8 +97,7 @@ final class ObjectQueries {
    * Drops the versions that were replaced before the history begins, and tells whether there were
    * any. A node may still have them, for a baseline's sake.
    */
-  private boolean dropExpired(List<Version> versions) {
-    long earliest = earliest();
+  private boolean dropExpired(List<Version> versions, long earliest) {
     int kept = 0;
     for (long last = commit; kept < versions.size() && last >= earliest; kept++) {
       last = versions.get(kept).number() - 1;

@@ -138,9 +138,9 @@ const timeOf = (millis) => (millis ? new Date(millis).toISOString().slice(0, 19)
 async function showHistory(object, later, through) {
   const { versions, earlier } = await fetchHistory(object.id, through);
   const all = [...later, ...versions];
-  const commitCell = ({ commit, deleted }) => {
+  const commitCell = ({ commit, deleted, readableAt }) => {
     const text = deleted ? `${commit}, deleted` : String(commit);
-    return commit === object.commit ? element("strong", text) : objectLink(object.id, commit, text);
+    return commit === object.commit ? element("strong", text) : objectLink(object.id, readableAt, text);
   };
   fillTable("history", all.map((v) => [commitCell(v), timeOf(v.millis), v.author ?? "–", v.message ?? "", v.edits?.join(", ") ?? ""]), "None is kept");
   byId("expired").hidden = earlier !== "expired";
@@ -150,22 +150,24 @@ async function showHistory(object, later, through) {
   byId("history-section").hidden = false;
 }
 
-async function idOfRoot(name) {
-  const root = (await fetchRoots(at)).find(([other]) => other === name);
-  if (!root) throw new Error(`No root is named “${name}”. Give a root's name, or an object's id such as 4160.`);
-  return root[1];
+/** As for keelson get, a root's exact name comes before an id. */
+async function idOf(name) {
+  const root = query.has("byId") ? null : (await fetchRoots(at)).find(([other]) => other === name);
+  const id = root?.[1] ?? numberIn(name.trim());
+  if (!id) throw new Error(`No root is named “${name}”. Give a root's name, or an object's id such as 4160.`);
+  return id;
 }
 
 async function showPage() {
   if (typed("at") && !at) throw new Error(`“${typed("at")}” is no commit. Give a commit's number, or nothing for the newest.`);
-  if (!typed("id")) return showRoots();
-  const id = numberIn(typed("id")) ?? (await idOfRoot(typed("id")));
+  if (!query.get("id")) return showRoots();
+  const id = await idOf(query.get("id"));
   if (ROOT_BUCKETS.includes(Number(id))) throw new Error(`Id ${id} is Keelson's own, and holds part of the list of roots.`);
   return showObject(id);
 }
 
 // Also after Back, when the browser keeps what was typed last.
 addEventListener("pageshow", () => {
-  for (const input of byId("summary").querySelectorAll("input")) input.value = typed(input.name);
+  for (const input of byId("summary").querySelectorAll("input")) input.value = query.get(input.name) ?? "";
 });
 showPage().catch(showProblem);

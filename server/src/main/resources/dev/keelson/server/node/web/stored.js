@@ -9,8 +9,9 @@ const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 export const atCommit = (at) => (at ? `&at=${encodeURIComponent(at)}` : "");
 
+/** With byId, no root of that name stands in for the object. */
 export function objectLink(id, at, text = `#${id}`) {
-  return Object.assign(element("a", text), { href: `objects?id=${id}${atCommit(at)}` });
+  return Object.assign(element("a", text), { href: `objects?id=${id}${atCommit(at)}&byId` });
 }
 
 /** Each object's id, commit, deleted, bytes, and the commit it was readAt. A large one has its bytes only if asked for whole. */

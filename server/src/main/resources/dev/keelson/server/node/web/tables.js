@@ -18,14 +18,25 @@ export function indexesOf(definition) {
   const indexes = items(named(fieldsOf(definition)).indexes).map(named)
     .filter(({ kind, state, fields }) => ["PLAIN", "UNIQUE"].includes(kind.text) && state.text === "READY" && fields.entries.length > 0)
     .map(({ fields, roots }) => {
-      const { path, order, type } = named(items(fields)[0]);
-      return { path: path.text, order: order.text, type: type?.text, roots: items(roots).map((root) => root.reference) };
+      const all = items(fields).map(named);
+      const [{ path, order, type }] = all;
+      return { path: path.text, order: order.text, type: type?.text, all, roots: items(roots).map((root) => root.reference) };
     });
-  return indexes.filter((index, i) => indexes.findIndex((other) => other.path === index.path) === i);
+  return indexes.filter((index, i) => indexes.findIndex((other) => other.path === index.path) === i)
+    .map((index) => ({ ...index, isAmbiguous: indexes.some((other) => areRivals(index.all, other.all)) }));
 }
+
+/** Whether two indexes have the same fields with other types, so that one key finds other members in each. */
+function areRivals(one, other) {
+  return one.length === other.length && one.every(({ path }, i) => path.text === other[i].path.text)
+    && one.some(({ order, type }, i) => order.text !== other[i].order.text || differ(type?.text, other[i].type?.text));
+}
+
+const differ = (...types) => types[0] !== types[1] && types.every((type) => type && type !== "UNSTATED");
 
 /** The ids of up to so many members whose first value is the one that was typed, all as of one commit. */
 export async function findMembers(index, text, commit, most) {
+  if (index.isAmbiguous) throw new Error(`The table has indexes of several types on ${index.path}, so only a program can search it.`);
   const value = valueBytes(index, text);
   const found = new Set();
   const visit = async (id) => {
