@@ -10,4 +10,4 @@
 
 **Cost.** Session files that touch areas have format 3.
 
-**Test.** `AreaPlacementTest.editOfALostAreaWaitsForThatAreaAndReturnsInIt`. `BookkeepingTest` read a step of format 2 with the newest codec, and names that format's codec instead.
+**Test.** `AreaPlacementTest.editOfALostAreaWaitsForThatAreaAndReturnsInIt`, its neighbour for a session in memory, and `GroupSessionsTest` for a group. `BookkeepingTest` read a step of format 2 with the newest codec, and names that format's codec instead.

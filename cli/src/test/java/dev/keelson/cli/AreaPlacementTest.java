@@ -186,6 +186,30 @@ class AreaPlacementTest extends AreaFixture {
   }
 
   @Test
+  void sessionInMemoryFollowsARestoreOnlyIntoItsOwnArea() throws IOException {
+    Path file = backup(cluster);
+    area("create", "navy");
+    Ref<Part> pipe = partIn("navy", "frigate");
+    ObjectEditingSession session = open(firm()).edit();
+    session.write("create", tx -> tx.create(new Part("classified")));
+    session.write("near", tx -> tx.create(new Part("for the navy"), pipe));
+    cluster.stop();
+    cluster = successor(cluster, cluster.addresses());
+    keelson("restore", "--promote", Clusters.GONE, file, cluster.at()).succeeds();
+    area("create", "barge");
+    area("grant", "barge", "yard", "read");
+
+    assertThatThrownBy(session::save).hasMessageContaining("the area navy");
+    area("create", "navy");
+    session.clashes().forEach(session::keepMine);
+    session.save();
+
+    assertThat(seenBy(yard())).doesNotContain("for the navy");
+    area("grant", "navy", "yard", "read");
+    assertThat(seenBy(yard())).contains("for the navy").doesNotContain("classified");
+  }
+
+  @Test
   void importResumesOnlyInItsOwnArea() throws IOException {
     area("create", "navy");
     String text =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.Outcome;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectTransaction;
@@ -13,6 +14,7 @@ import dev.keelson.objects.Ref;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,57 @@ class GroupSessionsTest extends AreaFixture {
       session.save();
     }
     assertThat(seenBy(yard())).contains("a day's work");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "none"})
+  void saveThatWasInterruptedBeforeAWithdrawalIsFoundWithoutAWrite(String right)
+      throws IOException {
+    grantTheBarge();
+    Ref<Part> ofBarge = partIn("barge", "hull");
+    Ref<Part> ofFerry = partIn("ferry", "hull");
+    byte[] saved;
+    try (Keelson db = Keelson.connect(yard());
+        ObjectEditingSession session = db.edit(file())) {
+      session.write("barge", tx -> retag(tx, ofBarge, "for the barge"));
+      session.write("ferry", tx -> retag(tx, ofFerry, "for the ferry"));
+      byte[] unsaved = Files.readAllBytes(file());
+      session.save();
+      saved = Files.readAllBytes(file());
+      System.arraycopy(unsaved, 0, saved, 0, unsaved.length); // With the earlier confirmed length.
+    }
+    // The last step, which notes the outcome, is torn as by a crash.
+    Files.write(file(), Arrays.copyOf(saved, saved.length - 1));
+
+    area("grant", "barge", "yard", right);
+
+    try (ObjectEditingSession session = open(yard()).edit(file())) {
+      assertThat(session.edits()).isEmpty();
+      assertThat(session.resolve()).isInstanceOf(Outcome.Committed.class);
+    }
+  }
+
+  @Test
+  void editOfALostAreaIsSavedThereOnceItIsGrantedAgain() throws IOException {
+    Path backup = backup(cluster);
+    grantTheBarge();
+    edit(yard().withArea("barge"), "new", tx -> tx.create(new Part("for the barge")));
+    cluster = restored(cluster, backup);
+    area("create", "tug");
+    area("grant", "tug", "yard", "write");
+
+    try (ObjectEditingSession session = open(yard()).edit(file())) {
+      assertThatThrownBy(session::save).hasMessageContaining("barge");
+    }
+    grantTheBarge();
+    try (ObjectEditingSession session = open(yard()).edit(file())) {
+      session.clashes().forEach(session::keepMine);
+      session.save();
+    }
+
+    assertThat(seenBy(yard())).contains("for the barge");
+    area("grant", "barge", "yard", "none");
+    assertThat(seenBy(yard())).doesNotContain("for the barge");
   }
 
   /** It comes before the ferry in the alphabet. */

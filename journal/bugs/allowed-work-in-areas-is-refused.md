@@ -1,0 +1,14 @@
+# Three kinds of allowed work in areas are still refused
+
+**Found by** independent model testers. All three are open, and `WorkInAreasTest` expects each to fail.
+
+**An edit or open transaction that is not ambiguous.** An object's id says its area, and the program gets it at once. Two bodies can be alike up to there: both read a shared pipe and create one.
+If the first then ends, the object belongs outside, and if the second changes the pipe, inside. No choice is right for both. `update` runs again, but an edit's body is promised to run once, and an open transaction cannot.
+Giving the object another id afterwards would leave the program with a wrong one. Putting it in the area that was read would leak an estimate. So it is refused, with nothing lost.
+
+**A group's deletion beside a foreign key from outside.** Only the firm's index knows which members it uses, and the group may not read that. Skipping it would leave dangling references.
+A fix needs a count of such uses in the table's own area, which every client that writes the key must keep. That is a new format of tables, behind `oldest-client`, and was not built.
+Dropping the firm's table does not help, since it does not know which tables list it.
+
+**A ship whose catalogue has been copied.** The copy's journal knows which page became which, and is deleted when the copy ends. A fix must keep that, or copy both in one run. Neither was built.
+Refusing a `--share` that the ship does not lead to would also refuse a ship that uses no article yet.
