@@ -9,11 +9,15 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.within;
 
 /** The disks run out of room before the history has reached its share. */
 class HistoryShortOfRoomTest {
@@ -61,6 +65,23 @@ class HistoryShortOfRoomTest {
     }
 
     assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2})
+  void theStatusSaysHowFarWhatIsLeftReaches(int smallDisks) {
+    machines.stream().limit(smallDisks).forEach(machine -> machine.setHistoryCapacity(ROOM_BYTES));
+    scene.cluster.limitHistory(Long.MAX_VALUE, Long.MAX_VALUE);
+    Map<Long, Long> madeMicros = new HashMap<>();
+    for (int i = 0; i < 400; i++) {
+      madeMicros.put(overwrite(), scene.world.nowMicros());
+    }
+    // Beside a disk that has room, the others first try to fetch it again.
+    scene.world.run(smallDisks < machines.size() ? scene.cluster.tuning().deadNodeMicros() : 0);
+
+    long oldest = scene.leader().measure("history_oldest_commit");
+    assertThat(scene.leader().measure("history_reach_seconds"))
+        .isCloseTo((scene.world.nowMicros() - madeMicros.get(oldest)) / SECONDS, within(2L));
   }
 
   @Test

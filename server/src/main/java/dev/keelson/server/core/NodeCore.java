@@ -503,7 +503,7 @@ public final class NodeCore implements NodeLogic {
     if (localAdmin.isSuspended()) {
       waiting.add("is suspended by `keelson promote`. Run that to its end, or restart the node");
     }
-    if (context.host().diskIsFull()) {
+    if (shards.fill().isFull()) {
       waiting.add("is out of disk space. Delete objects, free some space there, or add a node");
     }
     waiting.addAll(digests.waiting());

@@ -234,15 +234,35 @@ public final class HistoryUpkeep {
                 && history.shards().stream()
                     .allMatch(shard -> applied.applyAsLong(shard.shard) >= 0)
                 && standings().noneMatch(Backfill.Standing::mayLack));
+    Retention.Wish latest =
+        losses.stream()
+            .map(loss -> new Retention.Wish(loss.before(), ageOf(loss)))
+            .reduce(wish.orHigher(retention.wishForRoom()), Retention.Wish::orHigher);
     return new HistoryReport(
         feed.identity(),
         hasSeenPresent ? wish.horizon() : 0,
-        wish.ageMillis(),
+        hasSeenPresent ? latest.ageMillis() : 0,
         losses,
         saved,
         knowsItsStart,
         inheritedPins(),
         hasSeenPresent ? retention.noRoomBefore() : 0);
+  }
+
+  /** How long ago the first commit that follows a loss had been made, at least. */
+  private long ageOf(HistoryReport.Loss loss) {
+    long now = history.nowMillis();
+    return now
+        - history
+            .shard(loss.shard())
+            .pieces(history.spans)
+            .filter(piece -> piece.from() <= piece.through() && loss.before() <= piece.through())
+            .mapToLong(
+                piece ->
+                    loss.before() <= piece.from()
+                        ? Math.min(piece.openedMillis(), piece.closedMillis())
+                        : piece.closedMillis())
+            .reduce(now, Math::min);
   }
 
   public List<NodeStatus.Measure> gauges() {

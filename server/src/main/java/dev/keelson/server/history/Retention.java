@@ -62,6 +62,15 @@ final class Retention {
   /** The parts up to one will go for room, once the horizon has passed them or the time is due. */
   private record Notice(Part last, long through, long dueMicros) {}
 
+  /** A commit, and a time on the history's clock by which it had been made. */
+  private record Mark(long commit, long millis) {
+    static final Mark NONE = new Mark(0, 0);
+
+    Mark orLater(Mark other) {
+      return other.commit > commit ? other : this;
+    }
+  }
+
   private static final int PARTS = 4;
 
   /** However short the history, a span may hold this much, if there is room for four of them. */
@@ -109,10 +118,10 @@ final class Retention {
   private @Nullable Notice notice;
 
   /** The horizon that would pass all that has gone for room, until fetching it again begins. */
-  private long displacedThrough;
+  private Mark displaced = Mark.NONE;
 
   /** The last commit of the spans that the disk could not keep at all, until it has room again. */
-  private long unkeptThrough;
+  private Mark unkept = Mark.NONE;
 
   /** Of the spare bytes, as they would be without other programs. */
   private final RecentMinimum leastOwnSpare = new RecentMinimum(SWING_MICROS);
@@ -135,7 +144,7 @@ final class Retention {
   void collect(Pins pins, boolean areCurrent) {
     dropReplacedDamage();
     pinned = new PinnedParts(history, pins.all());
-    unkeptThrough = hasFreeSpace() ? 0 : unkeptThrough;
+    unkept = hasFreeSpace() ? Mark.NONE : unkept;
     lendReserve();
     freeMemory();
     DiskSpace space = context.host().diskSpace();
@@ -235,7 +244,16 @@ final class Retention {
 
   /** The horizon that would pass all that has gone for room, or is about to. */
   long noRoomBefore() {
-    return Math.max(Math.max(unkeptThrough, displacedThrough), notice == null ? 0 : notice.through);
+    return wishForRoom().horizon;
+  }
+
+  /** The same, with its age. */
+  Wish wishForRoom() {
+    Mark last = unkept.orLater(displaced);
+    if (notice != null) {
+      last = last.orLater(new Mark(notice.through, notice.last.closedMillis));
+    }
+    return new Wish(last.commit, history.nowMillis() - last.millis);
   }
 
   /** The room that the node's own work has lately left free. */
@@ -347,7 +365,7 @@ final class Retention {
 
   void onFetched() {
     displacedBytes = 0;
-    displacedThrough = 0;
+    displaced = Mark.NONE;
   }
 
   private void makeRoom(long bytes, long horizon) {
@@ -359,7 +377,7 @@ final class Retention {
       notice = null;
       displaceClosedBy(last.closedMillis);
       if (through > horizon) {
-        displacedThrough = Math.max(displacedThrough, through);
+        displaced = displaced.orLater(new Mark(through, last.closedMillis));
         displacedBytes = last.bytes;
       }
     }
@@ -457,7 +475,7 @@ final class Retention {
     long fromMicros = Math.min(context.now(), span.closedMicros + YOUNG_MICROS);
     span.goesMicros = Math.min(span.goesMicros, fromMicros + NOTICE_MICROS);
     if (span.hasCommits()) {
-      unkeptThrough = Math.max(unkeptThrough, span.lastCommit());
+      unkept = unkept.orLater(new Mark(span.lastCommit(), span.closedMillis));
     }
     if (context.now() >= span.goesMicros || !span.hasCommits()) {
       drop(span);

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.server.ledger.KeptHistory;
@@ -107,20 +108,37 @@ final class HistoryKeeper {
     }
     long lost = Math.max(ledger.restoredAt(), lacking);
     if (lost > kept.horizon() || !kept.hasHorizon()) {
-      raise(lost, 0);
+      raise(lost, ageOf(lost, reports));
     }
     for (HistoryReport report : reports.values()) {
       if (report.horizon() > kept.horizon()
           && ledMicros > STARTING_MICROS
           && isGivenUpBefore(report.horizon(), reports)
           && report.horizon() <= firstUnlistedPin()) {
-        raise(report.horizon(), report.ageMillis());
+        raise(report.horizon(), ageOf(report.horizon(), reports));
       }
       if (report.noRoomBefore() > kept.horizon()
           && allLackRoomBefore(report.noRoomBefore(), reports)) {
-        raise(report.noRoomBefore(), 0);
+        raise(report.noRoomBefore(), ageOf(report.noRoomBefore(), reports));
       }
     }
+  }
+
+  /** How long ago a commit had been made, at least. It is as old as any later one. */
+  private long ageOf(long commit, Map<Integer, HistoryReport> reports) {
+    return reports.values().stream()
+        .filter(report -> datedCommit(report) >= commit)
+        .mapToLong(HistoryReport::ageMillis)
+        .reduce(0, Math::max);
+  }
+
+  /** A report gives the age of the last commit that it names, and in 0.7.0 that of its horizon. */
+  private long datedCommit(HistoryReport report) {
+    return ledger.version().includes(FormatVersion.V0_8)
+        ? report.losses().stream()
+            .mapToLong(HistoryReport.Loss::before)
+            .reduce(Math.max(report.horizon(), report.noRoomBefore()), Math::max)
+        : report.horizon();
   }
 
   /** Whether no replica of some shard keeps what came before, so that nobody can fetch it again. */

@@ -335,7 +335,7 @@ public sealed interface PeerMessage {
    * A node's periodic word on its history.
    *
    * @param horizon where the history should begin, for this node's time, share of the disk and room
-   * @param ageMillis that commit had been made this long ago
+   * @param ageMillis the last commit that this report names had been made this long ago
    * @param knowsItsStart false after an upgrade from 0.4.0, until it has compared its history with
    *     its peers'
    * @param inherited the pins that such a release stored there

@@ -314,7 +314,6 @@ public final class Disk implements Closeable {
     gauges.add(Gauge.DISK_WRITES_REFUSED.of(FullDisk.waitingWrites()));
     gauges.add(Gauge.DISK_UNREADABLE_FILES.of(store.reads().failingFiles()));
     gauges.add(Gauge.DAMAGED_FILES_KEPT.of(keepsDamagedFiles ? 1 : 0));
-    gauges.add(Gauge.DISK_FULL.of(space().isFull() ? 1 : 0));
     return gauges;
   }
 
