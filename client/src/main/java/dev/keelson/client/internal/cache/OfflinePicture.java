@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class OfflinePicture {
 
   /** The index nodes that only pictures after {@link #whole} need. */
   private final PageMasks laterNodes = new PageMasks();
+
+  /** Set while the cache file may still hold the history that this cache has replaced. */
+  private volatile @Nullable LongConsumer fileSwitch;
 
   private boolean isKept;
   private boolean lacksRoom;
@@ -329,6 +333,22 @@ public final class OfflinePicture {
         || (from <= building && building <= to)
         || (from <= lastFilled && lastFilled <= to)
         || (from <= saving && saving <= to);
+  }
+
+  /** Has the first calls wait for this, for the time that they have left. */
+  public void setFileSwitch(LongConsumer waitNanos) {
+    fileSwitch = waitNanos;
+  }
+
+  /**
+   * Precedes showing the program anything of this history, so that after a crash the cache file
+   * does not show the one before. Not under the client's lock.
+   */
+  public void awaitFileSwitch(long mostNanos) {
+    if (fileSwitch instanceof LongConsumer waitNanos) {
+      waitNanos.accept(mostNanos);
+      fileSwitch = null;
+    }
   }
 
   private void moveIfWhole(long number) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit or an edit {@linkplain #awaitSaved waits} for a save of its own, which is incremental
  * and synced. If that is late or fails, the {@link OwnCommitNote} keeps the next run from hiding
- * the commit. If the note fails too, the file is erased.
+ * the commit. If the note fails too, the file is erased. The first calls in another history wait in
+ * the same way.
  *
  * <p>{@link CacheLoader} reads it. A client that is told of its revocation erases the file, and
  * saves no more.
@@ -163,7 +164,10 @@ public final class CacheFile implements Session.Participant {
 
   /** Follows a commit or an edit. Waits until the disk has it, unless the disk hangs. */
   public void awaitSaved(Deadline deadline) {
-    Cache cache = session.cache();
+    awaitSaved(session.cache(), deadline);
+  }
+
+  private void awaitSaved(Cache cache, Deadline deadline) {
     long commit = Math.min(lastCommitIn(cache), session.callInOrder(cache.picture::required));
     ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
     if (lacks(cache, commit)) {
@@ -175,6 +179,15 @@ public final class CacheFile implements Session.Participant {
   public void awaitLoaded(Deadline deadline) {
     if (session.cache().unloaded.isLoading()) {
       loading.runAndAwait(deadline.remainingNanos());
+    }
+  }
+
+  @Override
+  public void onOpened() {
+    Cache cache = session.cache();
+    if (cache != saving) {
+      cache.picture.setFileSwitch(
+          nanos -> awaitSaved(cache, new Deadline(session.platform, Math.max(0, nanos))));
     }
   }
 
@@ -243,7 +256,7 @@ public final class CacheFile implements Session.Participant {
   }
 
   private boolean lacks(Cache cache, long commit) {
-    return commit > (cache == saving ? savedEarliestView : 0);
+    return cache != saving || commit > savedEarliestView;
   }
 
   private boolean lacksLastCommit() {

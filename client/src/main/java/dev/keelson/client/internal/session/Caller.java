@@ -105,6 +105,9 @@ public final class Caller {
       } else if (reply instanceof Refused refused && passes(refused)) {
         pauseAfter(refused);
       } else if (reply != null) {
+        if (exchange.cache != null) {
+          exchange.cache.picture.awaitFileSwitch(remainingNanos());
+        }
         return reply;
       }
       exchange = session.submit(exchange.cache, exchange.request, exchange.onReply);

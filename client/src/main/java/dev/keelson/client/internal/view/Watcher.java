@@ -270,6 +270,7 @@ final class Watcher {
             () -> LongStream.of(changed).forEach(id -> suspect(Ids.page(id), Ids.bit(id))));
       }
     }
+    cache.picture.awaitFileSwitch(fetcher.newDeadline().remainingNanos());
     // Last, so that a round which fails at any step is made up for by the next.
     reported = reached;
     tracked = allTracked && followsAll;

@@ -75,6 +75,19 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReadInAnotherHistoryLeavesNothingOfTheOldToBeShown(int lateWrites) throws IOException {
+    Database laptop = returningLaptop();
+    replaceDatabase();
+    cluster.threadsToHang.set(lateWrites);
+    cluster.cutAll();
+    assertThat(read(laptop, X)).isEqualTo(5);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(file(), note, view -> value(view, X) == 0)).isFalse();
+  }
+
   @Test
   void aLateSaveWithoutANoteHidesNoCommit() throws IOException {
     Files.createDirectory(folder.resolve("ship.commit"));
