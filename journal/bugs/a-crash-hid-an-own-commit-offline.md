@@ -40,4 +40,13 @@ That takes only the dead disk, where the bug also needs the disk to return for a
 | Giving up 2, by marking the file as untrusted while it is open | Every flat battery would leave a laptop with nothing to read |
 | Sending the commit, and throwing `InDoubtException` until the disk has it | The commit is made, the client's next read shows it, and the offline view hides it all the same |
 
-**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteLeaves...` is run B. It is now [part of the failure model](../decisions/what-no-node-can-know.md).
+**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteLeaves...` is run B. For 0.7.0 it was [taken out of the failure model](../decisions/what-no-node-can-know.md). It is an open bug again, and `aCrashWhileTheDiskTakesNoWriteHidesNoCommit` is expected to fail.
+
+## Narrowed: a disk whose syncs hang
+
+A model review said that the committing client knows, and that a mere stall was enough. Part of that was preventable. Once the note's sync hung, later commits were not even *written* to the note, though the operating system would have kept that past the program's end. So killing a program that seemed frozen hid them.
+
+A commit whose note is late now also writes it without a sync, on another thread. `aCrashWhileSyncsHangHidesNoCommit` failed before. The three waits together still take 6 s at most.
+
+What is left needs the machine to lose power during the stall, or a disk that refuses or holds up the write itself. Giving up 3 was weighed again and not taken: the manual promises that commits go on beside a hung disk, and unsaved edits cannot be recomputed while a cache can.
+A note in mapped memory would outlast refused writes too, but not a power cut. It was not built, since Java 21 cannot unmap it and a failing disk then raises a signal.

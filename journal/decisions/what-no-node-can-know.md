@@ -20,7 +20,9 @@ Without (a), a third party's lease could stop a healthy database. Without (b), t
 
 ## 2. An offline view hides the client's own commit
 
-**Not narrowed.** The promises: (a) after a crash on a sound disk, what was saved is readable offline; (b) a client can commit while its cache's disk takes no write.
+**No longer holds:** this is [an open bug](../bugs/a-crash-hid-an-own-commit-offline.md#narrowed-a-disk-whose-syncs-hang) within the failure model, and narrower. The argument stands.
+
+The promises: (a) after a crash on a sound disk, what was saved is readable offline; (b) a client can commit while its cache's disk takes no write.
 In run A the power fails at time t. In run B the disk stops taking writes at t, the client commits, by (b), and then the power fails. Both leave the same bytes, and the next run is offline and has nothing else. By (a) it shows the old state after A, and so after B.
 
 Giving up (b) [was built](../bugs/a-crash-hid-an-own-commit-offline.md#still-open-a-disk-that-takes-no-write-at-all), and lost the edits of a session in memory whenever the cache's disk died. Giving up (a) leaves nothing to read after each flat battery. A mark that is written before each *session* rather than each commit was considered again, and is (a) given up for all who edit.

@@ -2,6 +2,7 @@ package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.within;
 
 /** The disks run out of room before the history has reached its share. */
 class HistoryShortOfRoomTest {

@@ -83,7 +83,8 @@ public enum Gauge implements Metric {
   DISK_UNREADABLE_FILES("Files with a read error that has neither passed nor lasted a minute."),
   DAMAGED_FILES_KEPT("1 while the files that a repair has set aside are in the data folder."),
   DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
-  DISK_FULL("1 while the disk is full, or too full for the commits that the node has yet to store."),
+  DISK_FULL(
+      "1 while the disk is full, or too full for the commits that the node has yet to store."),
   CANNOT_RETIRE(
       "1 if this node's certificate names no database, so that it could not retire a replaced original that came back, and otherwise 0."),
   UNRETIRED_NODES("Nodes of a replaced original that run, and refuse this node's call to retire."),

@@ -42,7 +42,8 @@ public final class CacheFile implements Session.Participant {
   private static final long NANOS_A_PAGE = 50_000;
 
   private static final long SAVE_PATIENCE_NANOS = 1_000_000_000;
-  private static final long NOTE_PATIENCE_NANOS = 5_000_000_000L;
+  private static final long NOTE_PATIENCE_NANOS = 4_500_000_000L;
+  private static final long UNSYNCED_PATIENCE_NANOS = 500_000_000;
 
   /** A commit that is confirmed at its deadline still gives each of those writes this long. */
   private static final long LEAST_WAIT_NANOS = 100_000_000;
@@ -61,6 +62,10 @@ public final class CacheFile implements Session.Participant {
   private final AreasFile areas;
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
+
+  /** While syncs hang, what is only written still outlasts the program. */
+  private final DiskTask unsyncedNoteWriter;
+
   private final CacheLoader loader;
   private final DiskTask loading;
   private final RecurringTask upkeep;
@@ -113,6 +118,8 @@ public final class CacheFile implements Session.Participant {
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
+    this.unsyncedNoteWriter =
+        new DiskTask(session.platform, THREAD, UNSYNCED_PATIENCE_NANOS, this::writeNote);
     this.loader =
         new CacheLoader(
             session,
@@ -170,8 +177,9 @@ public final class CacheFile implements Session.Participant {
   private void awaitSaved(Cache cache, Deadline deadline) {
     long commit = Math.min(lastCommitIn(cache), session.callInOrder(cache.picture::required));
     ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
-    if (lacks(cache, commit)) {
-      noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
+    if (lacks(cache, commit)
+        && !noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()))) {
+      unsyncedNoteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
     }
   }
 
@@ -266,6 +274,10 @@ public final class CacheFile implements Session.Participant {
 
   /** Tells whether the disk has the note. */
   private boolean noteLastCommit() {
+    return writeNote() && ownCommit.sync();
+  }
+
+  private boolean writeNote() {
     try (var held = noteLock.acquire()) {
       Cache cache = session.cache();
       UnsavedWrites unsaved = cache.picture.unsaved;

@@ -33,9 +33,10 @@ final class DiskTask {
 
   /**
    * Asks for a run that begins after this call, and waits for its end, for this long or the task's
-   * patience at most. Nobody waits behind a run that has already outlasted that patience.
+   * patience at most. Nobody waits behind a run that has already outlasted that patience. Tells
+   * whether the run has ended.
    */
-  void runAndAwait(long mostNanos) {
+  boolean runAndAwait(long mostNanos) {
     Platform.Signal done = platform.newSignal();
     long now = platform.nanoTime();
     boolean hasNoThread = false;
@@ -46,7 +47,7 @@ final class DiskTask {
         isRunning = true;
         beganNanos = now;
       } else if (now - beganNanos >= patienceNanos) {
-        return;
+        return false;
       }
       if (!hasNoThread) {
         waiting.add(done);
@@ -58,7 +59,9 @@ final class DiskTask {
       try (var held = lock.acquire()) {
         waiting.remove(done);
       }
+      return false;
     }
+    return true;
   }
 
   /** An interrupt stays set. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * a crash only this tells that the cache file lacks them.
  *
  * <p>It is overwritten in place, so a disk that fills up does not stop it. It grows for a long list
- * of objects, and does without that list if it cannot. Not thread-safe.
+ * of objects, and does without that list if it cannot. Only {@link #sync} is thread-safe.
  */
 final class OwnCommitNote {
   private static final System.Logger LOG = System.getLogger(OwnCommitNote.class.getName());
@@ -43,7 +43,7 @@ final class OwnCommitNote {
   private static final long MAGIC = 0x4B45454C4F574E31L;
 
   private final Path path;
-  private @Nullable RandomAccessFile file;
+  private volatile @Nullable RandomAccessFile file;
   private Commits noted = new Commits(0, 0, 0, null);
 
   /** The client does without a note that it cannot open. Another program's file stays as it is. */
@@ -73,7 +73,7 @@ final class OwnCommitNote {
     return noted.number == OTHER_HISTORY;
   }
 
-  /** Tells whether the disk has it. */
+  /** Tells whether the operating system has it. */
   boolean write(Commits commits) {
     return tryToWrite(commits)
         || tryToWrite(new Commits(commits.identity, commits.number, commits.after, null));
@@ -82,14 +82,26 @@ final class OwnCommitNote {
   private boolean tryToWrite(Commits commits) {
     noted = commits;
     try {
-      if (file != null) {
-        overwrite(file);
-        file.getFD().sync();
-        Folders.sync(path.toAbsolutePath().resolveSibling("."));
+      if (file instanceof RandomAccessFile open) {
+        overwrite(open);
         return true;
       }
     } catch (IOException e) {
       LOG.log(Level.DEBUG, "Cannot write " + path, e);
+    }
+    return false;
+  }
+
+  /** Tells whether the disk has what was written. */
+  boolean sync() {
+    try {
+      if (file instanceof RandomAccessFile open) {
+        open.getFD().sync();
+        Folders.sync(path.toAbsolutePath().resolveSibling("."));
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.log(Level.DEBUG, "Cannot sync " + path, e);
     }
     return false;
   }

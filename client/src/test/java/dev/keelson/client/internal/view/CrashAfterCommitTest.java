@@ -26,6 +26,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the cache file holds when a commit returns, also if its disk is late. */
 class CrashAfterCommitTest extends LaptopTest {
+  private static final class HiddenCommit extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   @Test
   void theFileAloneHasTheCommitAndAllTheRest() {
     Database laptop = returningLaptop();
@@ -66,13 +70,27 @@ class CrashAfterCommitTest extends LaptopTest {
     if (isAnotherDatabase) {
       replaceDatabase();
     }
-    byte[] unsaved = file();
     Database laptop = cluster.connect(options());
+    long before = read(laptop, X);
+    byte[] unsaved = file();
     cluster.threadsToHang.set(1);
     increment(laptop, X);
 
     byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) != before + 1)).isFalse();
+  }
+
+  @Test
+  void aCrashWhileSyncsHangHidesNoCommit() throws IOException {
+    Database laptop = returningLaptop();
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(2); // The save, and the note that is synced.
+    increment(laptop, X);
+    increment(laptop, Y);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
     assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+    assertThat(afterCrash(unsaved, note, view -> value(view, Y) == 0)).isFalse();
   }
 
   @ParameterizedTest
@@ -123,7 +141,20 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(cluster.model.at(X, commit).bytes()).isEqualTo(bytes(7));
   }
 
-  /** Outside the failure model: the same bytes are left by a crash just before the commit. */
+  /** The same bytes are left by a crash just before the commit. */
+  @Test
+  @ExpectedToFail(withExceptions = HiddenCommit.class)
+  void aCrashWhileTheDiskTakesNoWriteHidesNoCommit() throws IOException {
+    Database laptop = returningLaptop();
+    cluster.threadsToHang.set(Integer.MAX_VALUE);
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    if (afterCrash(file(), note, view -> value(view, X) == 0)) {
+      throw new HiddenCommit();
+    }
+  }
+
   @Test
   void aCrashWhileTheDiskTakesNoWriteLeavesTheWholeStateFromBeforeTheCommit() throws IOException {
     Database laptop = returningLaptop();
