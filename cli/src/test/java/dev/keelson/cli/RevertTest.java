@@ -3,14 +3,20 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.client.internal.table.UndoCommits;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
+import dev.keelson.objects.Root;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 import dev.keelson.objects.WrongTypeException;
+import dev.keelson.protocol.Undoes;
+import dev.keelson.protocol.Undoes.Kind;
 import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -86,6 +93,7 @@ class RevertTest {
 
     revert("--apply", "--keep-conflicts").succeeds();
     assertThat(saved()).extracting(Part::kg).startsWith(20, 0);
+    assertThat(ann.<Long>read(weight::get)).isEqualTo(20);
   }
 
   record Span(int aft, int fore) {
@@ -159,14 +167,185 @@ class RevertTest {
   @Test
   void aCommitWhoseUndoIsUnfinishedIsRefused() {
     long mistake = setKg(script, parts.get(0), 5);
-    ann.raw()
-        .write(
-            tx -> {
-              tx.create(new byte[1]);
-              tx.setMessage(UndoCommits.messageOfPart(mistake, 1, 2));
-            });
+    ann.write(
+        tx -> {
+          tx.modify(parts.get(0), part -> new Part(0, part.status));
+          ((Tx) tx.raw()).describeUndo(Undoes.of(Kind.PART, mistake), "The first part", true);
+        });
 
     revert("--apply").failsWith("not all are in force");
+  }
+
+  @Test
+  void aRepeatedRevertLeavesWhatAColleagueHasSetSince() {
+    setStatus(script, parts.get(0), "approved");
+    script.write(tx -> tx.delete(parts.get(1)));
+    revert("--apply").succeeds();
+    setStatus(ann, parts.get(0), "approved");
+    ann.write(tx -> tx.delete(parts.get(1)));
+    setStatus(script, parts.get(2), "approved");
+
+    revert("--apply").succeeds();
+    assertThat(ann.<List<Part>>read(view -> view.getAll(table.all(view).toList())))
+        .hasSize(7)
+        .extracting(Part::status)
+        .startsWith("approved", "new");
+  }
+
+  @Test
+  void aCommitWhoseUndoWasRevertedIsInForce() {
+    ann.history().undo(setKg(script, parts.get(0), 5));
+    keelson("revert", "--author=ann", "--since", start, "--apply", cluster).succeeds();
+    assertThat(saved().getFirst().kg).isEqualTo(5);
+
+    revert("--apply").succeeds();
+    assertThat(saved().getFirst().kg).isZero();
+    assertThat(ann.<Long>read(weight::get)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noWriterCanPassOffACommitAsUndone(Kind kind) {
+    for (Keelson writer : List.of(script, ann)) {
+      List<Long> commits =
+          List.of(
+              setStatus(script, parts.get(0), "spoiled"),
+              script.write(tx -> weight.add(tx, 7)),
+              script.write(tx -> tx.setRoot(Root.of("cover", Part.class), parts.get(0))));
+      for (long commit : commits) {
+        writer.write(
+            tx -> {
+              tx.modify(parts.get(7), part -> new Part(part.kg + 1, part.status));
+              ((Tx) tx.raw()).describeUndo(Undoes.of(kind, commit), "Undo commit " + commit, true);
+            });
+      }
+
+      revert("--apply").succeeds();
+      assertThat(saved()).extracting(Part::status).containsOnly("new");
+      assertThat(saved().getLast().kg).isEqualTo(writer.equals(script) ? 0 : 3);
+      assertThat(ann.<Long>read(weight::get)).isZero();
+      assertThat(ann.raw().<Boolean>read(view -> view.root("cover").isPresent())).isFalse();
+    }
+  }
+
+  @Test
+  void damageThatCallsItselfARevertIsReverted() {
+    long first = setStatus(script, parts.get(0), "spoiled");
+    script.write(
+        tx -> {
+          tx.modify(parts.get(0), part -> new Part(9, "worse"));
+          ((Tx) tx.raw()).describeUndo(Undoes.of(Kind.REVERT, first), "A revert", true);
+        });
+
+    revert("--apply").succeeds();
+    assertThat(saved()).containsOnly(new Part(0, "new"));
+  }
+
+  @Test
+  void aLaterWriteIsAConflictWhateverItsValue() {
+    setStatus(script, parts.get(0), "approved");
+    setStatus(ann, parts.get(0), "rejected");
+    setStatus(ann, parts.get(0), "approved");
+    setStatus(script, parts.get(1), "approved");
+    setStatus(ann, parts.get(1), "approved");
+    setStatus(script, parts.get(2), "new");
+    setKg(ann, parts.get(2), 4);
+
+    Run refused = revert("--apply");
+    refused.failsWith("--keep-conflicts");
+    assertThat(refused.out().lines().filter(line -> line.startsWith("Conflict"))).hasSize(2);
+    revert("--apply", "--keep-conflicts").succeeds();
+    assertThat(saved()).extracting(Part::status).startsWith("approved", "approved", "new");
+  }
+
+  @Test
+  void aSumThatAColleagueWorkedOutFromTheAuthorsValueIsAConflict() {
+    setKg(script, parts.get(0), 5);
+    ann.write(
+        tx -> {
+          weight.add(tx, tx.get(parts.get(0)).kg);
+          tx.modify(parts.get(0), part -> new Part(part.kg, "counts twice"));
+        });
+
+    revert("--apply").failsWith("Sum " + weight.id());
+  }
+
+  record Assembly(List<Ref<Part>> parts) {}
+
+  @Test
+  void anObjectThatAColleagueHasUsedStays() {
+    RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
+    List<Ref<Part>> added =
+        IntStream.range(0, 4)
+            .mapToObj(_ -> script.update(tx -> table.create(tx, new Part(0, "added"))))
+            .toList();
+    ann.write(tx -> tx.create(new Assembly(List.of(added.get(0)))));
+    ann.write(tx -> set.add(tx, added.get(1)));
+    ann.write(tx -> tx.setRoot(Root.of("cover", Part.class), added.get(2)));
+
+    revert("--apply").failsWith("would refer to object " + added.get(0).id());
+    revert("--apply", "--keep-conflicts").succeeds();
+    assertThat(added)
+        .map(part -> ann.read(view -> view.find(part)).isPresent())
+        .containsExactly(true, true, true, false);
+  }
+
+  @Test
+  void noReferenceReturnsToAnObjectThatAColleagueHasDeleted() {
+    RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
+    ann.write(tx -> set.add(tx, parts.get(1)));
+    Ref<Assembly> assembly = ann.update(tx -> tx.create(new Assembly(List.of(parts.get(0)))));
+    script.write(tx -> tx.put(assembly, new Assembly(List.of())));
+    script.write(tx -> set.remove(tx, parts.get(1)));
+    ann.write(tx -> parts.subList(0, 2).forEach(tx::delete));
+
+    revert("--apply").failsWith("would refer to object " + parts.get(0).id());
+    revert("--apply", "--keep-conflicts").succeeds();
+    assertThat(ann.read(view -> view.get(assembly)).parts).isEmpty();
+    assertThat(ann.<Long>read(view -> set.stream(view).count())).isZero();
+  }
+
+  @Test
+  void aCreatedObjectThatAColleagueHasTidiedAwayIsNoConflict() {
+    RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
+    Ref<Part> duplicate =
+        script.update(
+            tx -> {
+              weight.add(tx, 9);
+              tx.modify(parts.get(0), part -> new Part(9, part.status));
+              Ref<Part> made = table.create(tx, new Part(0, "twice"));
+              set.add(tx, made);
+              return made;
+            });
+    ann.write(
+        tx -> {
+          set.remove(tx, duplicate);
+          tx.delete(duplicate);
+        });
+
+    revert("--apply").succeeds();
+    revert("--apply").failsWith("no commit to revert");
+    assertThat(saved()).containsOnly(new Part(0, "new"));
+    assertThat(ann.<Long>read(weight::get)).isZero();
+  }
+
+  record Labelled(long kg, List<String> labels) {}
+
+  @Test
+  void markingAnImportedArrayAsAListIsNoChange(@TempDir Path folder) throws IOException {
+    String lines =
+        """
+        {"id": 1, "type": "Labelled", "value": {"kg": 10, "labels": ["a"]}}
+        {"root": "plain", "id": 1}
+        """;
+    keelson("import", Files.writeString(folder.resolve("parts.jsonl"), lines), cluster).succeeds();
+    Ref<Labelled> part = ann.read(view -> view.root(Root.of("plain", Labelled.class)));
+    script.write(tx -> tx.modify(part, old -> new Labelled(999, old.labels)));
+    ann.write(tx -> tx.modify(part, old -> new Labelled(old.kg, List.of("a", "b"))));
+
+    revert("--apply").succeeds();
+    assertThat(ann.<Labelled>read(view -> view.get(part)))
+        .isEqualTo(new Labelled(10, List.of("a", "b")));
   }
 
   @Test
@@ -234,6 +413,10 @@ class RevertTest {
           weight.add(tx, kg - tx.get(ref).kg);
           tx.modify(ref, part -> new Part(kg, part.status));
         });
+  }
+
+  private long setStatus(Keelson db, Ref<Part> ref, String status) {
+    return db.write(tx -> tx.modify(ref, part -> new Part(part.kg, status)));
   }
 
   private List<Part> saved() {

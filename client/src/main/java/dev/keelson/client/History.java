@@ -174,10 +174,12 @@ public interface History {
    *
    * <p>Indexes and sets are undone by entry, so only a later change of the same key is in the way.
    * A sum loses what the commit added, and keeps later additions, even one that was meant as a
-   * correction. The sum records the undo, and refuses a second one unless the first has been
-   * undone. It keeps the newest 1,000 undone commits. For an older addition, the history since then
-   * is searched, and one that was ever undone is refused. So is an undo of an undo that the sum has
-   * forgotten.
+   * correction.
+   *
+   * <p>A commit is taken back only once, by an undo or a revert, unless that has been undone in
+   * turn. A later change of one of its objects is in the way until it is undone, even if others
+   * restored the same value. Where the present values cannot show either, the log is read from the
+   * commit on.
    *
    * <p>A program without {@code keelson-objects} cannot undo an addition to a sum.
    *
@@ -198,8 +200,7 @@ public interface History {
    * call keeps any work on the objects that had returned. If a colleague has deleted one again
    * while roots or entries are still to return, undo that deletion first.
    *
-   * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
-   *     it left it
+   * @throws UndoRefusedException if it is not in force, or later work is in the way
    * @throws UndoIncompleteException if it stops between several commits. Calling it again goes on
    *     from there, as it does after a crash
    */

@@ -321,9 +321,9 @@ class AdditionsTest {
     long commit = addAndPut(5);
     long undo = bob.history().undo(commit);
     long back = bob.history().undo(undo);
-    bob.write(tx -> tx.put(other, new Pipe(0)));
+    long setBack = bob.write(tx -> tx.put(other, new Pipe(0)));
     assertUndoIsRefused(undo, 5);
-    bob.write(tx -> tx.put(other, new Pipe(5)));
+    bob.history().undo(setBack);
     bob.history().undo(commit);
     bob.write(tx -> tx.put(other, new Pipe(5)));
     assertUndoIsRefused(commit, 0);
@@ -338,17 +338,28 @@ class AdditionsTest {
   }
 
   @Test
-  void anUndoThatTheSumMayHaveForgottenIsRefused() {
-    List<Long> notes = LongStream.range(0, 998).map(i -> (1L << 40) + i).boxed().toList();
+  void notesThatAnImportBroughtDecideNothing() {
+    long next = bob.history().newest() + 2;
+    List<Long> notes = LongStream.range(next, next + 1000).boxed().toList();
     bob.raw().write(tx -> new StoredSums(tx).setUndone(tank.weight.id(), notes));
-    long forgotten = bob.write(tx -> tank.weight.add(tx, 5));
-    List<Long> later = List.of(addAndPut(1), addAndPut(2), addAndPut(3));
-    bob.history().undo(forgotten);
-    bob.write(tx -> tx.put(other, new Pipe(1)));
-    bob.history().undo(later.getFirst());
-    bob.write(tx -> tx.put(other, new Pipe(3)));
-    bob.history().undo(bob.history().undo(later.getLast()));
-    assertUndoIsRefused(forgotten, 5);
+    long commit = addAndPut(5);
+    bob.history().undo(bob.history().undo(bob.history().undo(commit)));
+    bob.write(tx -> tx.put(other, new Pipe(5)));
+    assertUndoIsRefused(commit, 0);
+  }
+
+  @Test
+  void laterWorkThatEndsOnTheCommitsValueIsInTheWay() {
+    long commit = addAndPut(5);
+    List<Long> later = List.of(addAndPut(6), addAndPut(5));
+    assertThatThrownBy(() -> bob.history().undo(commit))
+        .isInstanceOfSatisfying(
+            UndoRefusedException.class,
+            refusal -> assertThat(refusal.objects()).containsExactly(other.id()));
+    later.reversed().forEach(bob.history()::undo);
+    bob.write(tx -> tx.put(other, new Pipe(5)));
+    bob.history().undo(commit);
+    assertThat(bob.read(tank.weight::get)).isZero();
   }
 
   private long addAndPut(int grams) {

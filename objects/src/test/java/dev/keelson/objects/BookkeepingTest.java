@@ -142,10 +142,11 @@ class BookkeepingTest {
   void aDropIsNotUndoneAgainOnceTheAlternativeHasBeenMerged() {
     db.dropAlternative("trial");
     long drop = db.history().newest();
-    db.history().undo(drop);
-    long merge = db.alternative("trial").save();
+    long undo = db.history().undo(drop);
+    db.alternative("trial").save();
 
-    assertThatThrownBy(() -> db.history().undo(drop)).hasMessageContaining("commit " + merge);
+    assertThatThrownBy(() -> db.history().undo(drop))
+        .hasMessageContaining("undone already, by commit " + undo);
     assertThat(db.alternatives()).isEmpty();
   }
 

@@ -179,6 +179,10 @@ class LargeUndoTest {
     List<Consumer<ObjectTransaction>> laterWork =
         List.of(
             tx -> tx.modify(kept, old -> old.small("again", List.of())),
+            tx -> {
+              tx.modify(kept, old -> old.small("imitated", List.of()));
+              tx.setMessage("Undo commit " + mistake + ", part 1 of 2");
+            },
             tx -> table.create(tx, drawing("D-" + (DRAWINGS - 1), List.of(), 1)),
             tx -> tx.delete(base),
             tx -> table.create(tx, drawing("user", List.of(created), 1)),
@@ -190,6 +194,12 @@ class LargeUndoTest {
       assertThat(db.history().newest()).isEqualTo(later);
       db.history().undo(later);
     }
+    List<Long> thereAndBack =
+        Stream.of("elsewhere", "renamed")
+            .map(tag -> colleague.write(tx -> tx.modify(kept, old -> old.small(tag, List.of()))))
+            .toList();
+    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+    thereAndBack.reversed().forEach(db.history()::undo);
     long newest = db.history().newest();
     colleague.claim("deck", kept);
     assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(LockedException.class);

@@ -49,17 +49,17 @@ class SumUndoTest {
   }
 
   @Test
-  void anUndoThatTheSumHasForgottenIsRefusedAndChangesNothing() {
+  void anUndoIsReversedOnceAfterAThousandLaterOnes() {
     long undo = db.history().undo(db.write(tx -> grams.add(tx, 5)));
     for (int i = 0; i < 1000; i++) {
       db.history().undo(db.write(tx -> grams.add(tx, 1)));
     }
-    long newest = db.history().newest();
+    long newest = db.history().undo(undo);
     assertThatThrownBy(() -> db.history().undo(undo))
         .isInstanceOf(UndoRefusedException.class)
-        .hasMessageContaining("remembers only its last 1000 undos");
+        .hasMessageContaining("undone already");
     assertThat(db.history().newest()).isEqualTo(newest);
-    assertThat(db.<Long>read(grams::get)).isZero();
+    assertThat(db.<Long>read(grams::get)).isEqualTo(5);
   }
 
   private static boolean undoes(Keelson client, long commit) {

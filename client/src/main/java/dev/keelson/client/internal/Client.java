@@ -53,7 +53,6 @@ import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
 import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
-import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.WriterClaims;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -66,6 +65,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -393,8 +393,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   }
 
   /** For the command that takes back these commits, which must be in order. */
-  public Revert revertOf(List<Long> commits, Executor threads) {
-    return history.revertOf(commits, threads);
+  public Revert revertOf(
+      String author,
+      long start,
+      long last,
+      Executor threads,
+      BiConsumer<Long, History.Change> listener) {
+    return history.revertOf(author, start, last, threads, listener);
   }
 
   @Override

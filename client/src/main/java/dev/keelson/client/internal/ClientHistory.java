@@ -8,6 +8,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.undo.Undo;
+import dev.keelson.client.internal.undo.UndoEvidence;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
@@ -15,7 +16,6 @@ import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
 import dev.keelson.client.internal.work.Bookkeeping;
-import dev.keelson.client.internal.work.Revert;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -145,8 +147,23 @@ final class ClientHistory implements History {
     return new UndoCall(client, reads(), commit).run();
   }
 
-  Revert revertOf(List<Long> commits, Executor threads) {
-    return new RevertReader(reads(), threads).read(commits);
+  Revert revertOf(
+      String author, long start, long last, Executor threads, BiConsumer<Long, Change> listener) {
+    return new Revert(reads(), threads, author, start, last, listener);
+  }
+
+  static UndoEvidence evidence(PastReads reads) {
+    return new UndoEvidence(
+        reads,
+        (commit, undo) -> {
+          Bookkeeping books = bookkeepingAt(reads, commit);
+          Set<Long> ofAlternatives = bookkeepingAt(reads, commit - 1).ofAlternatives();
+          ofAlternatives.addAll(bookkeepingAt(reads, undo).ofAlternatives());
+          return new UndoEvidence.Exemptions(
+              Arrays.stream(changedBy(new CommitLogReader(reads).record(commit)))
+                  .anyMatch(books::isOfLoad),
+              ofAlternatives::contains);
+        });
   }
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */

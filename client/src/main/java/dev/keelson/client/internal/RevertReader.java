@@ -1,21 +1,26 @@
 package dev.keelson.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.client.History.Change;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.SealFormat;
-import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.undo.Undo;
-import dev.keelson.client.internal.view.CommitLogReader;
+import dev.keelson.client.internal.undo.UndoLog;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.work.Bookkeeping;
-import dev.keelson.client.internal.work.Revert;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -26,8 +31,16 @@ import java.util.function.LongConsumer;
 final class RevertReader {
   private static final int AT_ONCE = 32;
 
+  /**
+   * One of the commits.
+   *
+   * @param created the objects that it created
+   * @param unlinked the objects to which it removed a reference, a root or an entry
+   */
+  record Step(long commit, Undo undo, List<Long> created, Set<Long> unlinked) {}
+
   /** One commit, with its values whole. */
-  private record Read(long commit, String message, List<Change> changes, Bookkeeping books) {}
+  private record Read(long commit, boolean wasUndo, List<Change> changes, Bookkeeping books) {}
 
   /** The commits that are being read together hold as much as one may by itself. */
   private static final class NoRoom extends RuntimeException {
@@ -36,7 +49,7 @@ final class RevertReader {
 
   private final PastReads reads;
   private final Executor threads;
-  private final List<Revert.Step> steps = new ArrayList<>();
+  private final Map<Long, Step> steps = new HashMap<>();
   private long objects;
   private long bytes;
 
@@ -45,12 +58,13 @@ final class RevertReader {
     this.threads = threads;
   }
 
-  /** The commits must be in order, and fit one transaction together. */
-  Revert read(List<Long> commits) {
-    for (int to = commits.size(); to > 0; to -= AT_ONCE) {
-      addAll(commits.subList(Math.max(0, to - AT_ONCE), to).reversed());
+  /** The commits must be in order, and fit one transaction together. Returns them newest first. */
+  List<Step> read(List<Long> commits) {
+    List<Long> unread = commits.stream().filter(commit -> !steps.containsKey(commit)).toList();
+    for (int to = unread.size(); to > 0; to -= AT_ONCE) {
+      addAll(unread.subList(Math.max(0, to - AT_ONCE), to).reversed());
     }
-    return new Revert(steps);
+    return commits.reversed().stream().map(commit -> requireNonNull(steps.get(commit))).toList();
   }
 
   private void addAll(List<Long> commits) {
@@ -110,18 +124,26 @@ final class RevertReader {
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return new Read(
         commit,
-        record.message(),
+        UndoLog.callsItselfUndo(record),
         ChangeList.inOrder(changes),
         ClientHistory.bookkeepingAt(reads, commit));
   }
 
   private void add(Read read) {
     long commit = read.commit;
-    Map<Long, Change> whole = new HashMap<>();
+    List<Long> created = new ArrayList<>();
+    Set<Long> unlinked = new HashSet<>();
     List<Change> changes = new ArrayList<>();
     for (Change change : read.changes) {
       long id = change.id();
-      whole.put(id, change);
+      if (BaseView.isObject(id) && change.before() == null) {
+        created.add(id);
+      } else if (BaseView.isObject(id) && !IndexNodes.isNode(change.before())) {
+        long[] after = Arrays.stream(RevertReferences.in(change.after())).sorted().toArray();
+        Arrays.stream(RevertReferences.in(change.before()))
+            .filter(target -> Arrays.binarySearch(after, target) < 0)
+            .forEach(unlinked::add);
+      }
       changes.add(new Change(id, change.before(), Undo.fingerprint(id, change.after())));
       bytes += Math.max(ChangeList.lengthOf(change.before()), ChangeList.lengthOf(change.after()));
     }
@@ -132,13 +154,8 @@ final class RevertReader {
           "These commits wrote more than one transaction can. Nothing was changed. Revert them in turn, first with --since %d and then with --until %d."
               .formatted(commit, commit));
     }
-    Undo undo =
-        UndoPlan.ofPlainCommit(
-            commit,
-            read.message,
-            changes,
-            read.books,
-            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
-    steps.add(new Revert.Step(commit, undo, whole));
+    Undo undo = UndoPlan.ofPlainCommit(commit, read.wasUndo, changes, read.books);
+    undo.forEachLink((earlier, later) -> unlinked.add(earlier));
+    steps.put(commit, new Step(commit, undo, created, unlinked));
   }
 }

@@ -12,10 +12,11 @@ import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.UndoParts.Part;
 import dev.keelson.client.internal.format.SealFormat;
-import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.ClientClaims;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
+import dev.keelson.client.internal.undo.UndoLog;
+import dev.keelson.client.internal.undo.UndoMessages;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
@@ -25,19 +26,20 @@ import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * One call of {@code undo}. It makes one commit if that can hold the undo, and otherwise one for
- * each of the {@link UndoParts}. Their messages in the log are the only record of its progress.
+ * each of the {@link UndoParts}. Their records in the log are the only record of its progress.
  */
 final class UndoCall {
   /** Indexes may push the undo of a commit with this share of a transaction's limits past them. */
@@ -54,6 +56,7 @@ final class UndoCall {
   private final long commit;
   private final CommitRecord record;
   private final Bookkeeping books;
+  private final LaterWork later;
 
   /** The parts that have been committed, by this call or an earlier one. */
   private final List<Long> committed = new ArrayList<>();
@@ -70,6 +73,7 @@ final class UndoCall {
     log = new CommitLogReader(reads);
     record = ClientHistory.wholeRecord(reads, commit);
     books = ClientHistory.bookkeepingAt(reads, commit);
+    later = new LaterWork(reads, commit, record);
   }
 
   /** Returns the number of the last commit that it made. */
@@ -86,7 +90,7 @@ final class UndoCall {
         throw e;
       }
     } catch (UndoRefusedException e) {
-      if (!isNearLimits(ids) || UndoCommits.partsMade(commit, log.after(commit)).isEmpty()) {
+      if (!isNearLimits(ids) || later.unfinishedParts().isEmpty()) {
         throw e;
       }
     }
@@ -150,7 +154,7 @@ final class UndoCall {
       }
       List<Part> parts;
       try (Snapshot now = PastView.open(reads, reads.newest())) {
-        parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()));
+        parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()), later);
       }
       checkUnclaimed(plan);
       rehearse(plan, bodyFor(plan.structures(), gone::contains));
@@ -162,16 +166,17 @@ final class UndoCall {
       }
       int count = committed.size() + parts.size();
       for (int i = 0; i < parts.size(); i++) {
-        Function<Tx, Boolean> body = bodyFor(plan, links, parts.get(i), parts);
+        Consumer<Tx> body = bodyFor(plan, links, parts.get(i), parts);
         List<Long> linked = linkedBy(plan, links, parts.get(i), i == parts.size() - 1);
-        String message = UndoCommits.messageOfPart(commit, count - parts.size() + i + 1, count);
+        Undoes undoes =
+            Undoes.of(i == parts.size() - 1 ? Undoes.Kind.LAST_PART : Undoes.Kind.PART, commit);
+        String message = UndoMessages.ofPart(commit, count - parts.size() + i + 1, count);
         long number =
             update(
                 tx -> {
-                  boolean result = body.apply(tx);
+                  body.accept(tx);
                   checkStillThere(tx, linked.stream().mapToLong(id -> id));
-                  tx.setMessage(message);
-                  return result;
+                  tx.describeUndo(undoes, message, true);
                 });
         if (number != Commit.NONE) {
           committed.add(number);
@@ -189,8 +194,8 @@ final class UndoCall {
     Set<Long> created = plan.createdIn(part);
     List<Long> linked = new ArrayList<>();
     links.forEachLink(
-        (earlier, later) -> {
-          if (created.contains(later)) {
+        (earlier, target) -> {
+          if (created.contains(target)) {
             linked.add(earlier);
           }
         });
@@ -198,8 +203,7 @@ final class UndoCall {
   }
 
   private LongStream objectsPutBackBy(long now) {
-    committed.addAll(
-        UndoCommits.partsMade(commit, log.after(commit).takeWhile(each -> each.number() <= now)));
+    later.unfinishedParts().stream().filter(part -> part <= now).forEach(committed::add);
     List<CommitRecord> records = committed.stream().map(log::record).toList();
     records.forEach(part -> Arrays.stream(part.deleted()).forEach(gone::add));
     return records.stream().flatMapToLong(part -> Arrays.stream(ClientHistory.changedBy(part)));
@@ -225,7 +229,7 @@ final class UndoCall {
     }
   }
 
-  private Function<Tx, Boolean> bodyFor(UndoParts plan, Undo links, Part part, List<Part> parts) {
+  private Consumer<Tx> bodyFor(UndoParts plan, Undo links, Part part, List<Part> parts) {
     List<Change> changes = new ArrayList<>(plan.changesOf(part));
     Set<Long> created = plan.createdIn(part);
     if (part.equals(parts.getLast())) {
@@ -233,29 +237,28 @@ final class UndoCall {
       return bodyFor(
           changes, id -> gone.contains(id) || (plan.wasCreated(id) && !created.contains(id)));
     }
-    Function<Tx, Boolean> objects = bodyFor(changes, id -> false);
+    Consumer<Tx> objects = bodyFor(changes, id -> false);
     return tx -> {
       if (!created.isEmpty()) {
         links.revertLinksTo(tx, created::contains);
       }
-      return objects.apply(tx);
+      objects.accept(tx);
     };
   }
 
-  private Function<Tx, Boolean> bodyFor(List<Change> changes, LongPredicate isUnlinked) {
+  private Consumer<Tx> bodyFor(List<Change> changes, LongPredicate isUnlinked) {
     return UndoPlan.of(
         commit,
-        record.message(),
+        UndoLog.callsItselfUndo(record),
         changes,
         books,
         new Alternatives(client.transactions, reads.cache()),
-        later -> log.record(later).message(),
-        UndoCommits.search(commit, log::after),
+        later,
         isUnlinked);
   }
 
   /** Throws what a part would, without committing it. Earlier parts will move pending objects. */
-  private void rehearse(UndoParts plan, Function<Tx, Boolean> body) {
+  private void rehearse(UndoParts plan, Consumer<Tx> body) {
     try {
       update(
           body.andThen(
@@ -273,8 +276,16 @@ final class UndoCall {
     }
   }
 
-  private long update(Function<Tx, Boolean> body) {
-    return client.runner.update(reads.cache(), body).commitNumber();
+  private long update(Consumer<Tx> body) {
+    return client
+        .runner
+        .update(
+            reads.cache(),
+            tx -> {
+              body.accept(tx);
+              return true;
+            })
+        .commitNumber();
   }
 
   /**

@@ -174,7 +174,7 @@ final class UndoParts {
 
   /** The undo of the structures, for its roots and entries. */
   Undo links() {
-    return new Undo(commit, "", structures(), () -> false);
+    return new Undo(commit, false, structures());
   }
 
   /** The objects that a part deletes. */
@@ -205,8 +205,8 @@ final class UndoParts {
    * @param done gives the objects that earlier parts have put back. Whatever has become of them
    *     since is later work, and stays. It is asked only if any object has been written since.
    */
-  List<Part> divide(Snapshot now, Supplier<LongStream> done) {
-    checkUnchanged(now.commitNumber(), done);
+  List<Part> divide(Snapshot now, Supplier<LongStream> done, Undo.LogCheck log) {
+    checkUnchanged(now.commitNumber(), done, log);
     try {
       weighAndCheckTables(now);
     } catch (ConstraintException e) {
@@ -241,24 +241,28 @@ final class UndoParts {
     }
   }
 
-  private void checkUnchanged(long now, Supplier<LongStream> done) {
+  private void checkUnchanged(long now, Supplier<LongStream> done, Undo.LogCheck log) {
     List<Long> changed = new ArrayList<>();
-    boolean[] isAnyWritten = {false};
+    List<Long> rewritten = new ArrayList<>();
     reads.forEachObject(
         now,
         idsOf(pending.keySet()),
         (id, copy) -> {
-          isAnyWritten[0] |= copy.number() > commit;
+          if (copy.number() > commit) {
+            rewritten.add(id);
+          }
           if (!Arrays.equals(Undo.fingerprint(id, copy.value()), pending(id).fingerprint)) {
             changed.add(id);
           }
         });
-    if (isAnyWritten[0]) {
+    if (!rewritten.isEmpty()) {
       done.get().forEach(pending::remove);
     }
     List<Long> inTheWay = changed.stream().filter(this::isPending).sorted().toList();
     if (!inTheWay.isEmpty()) {
       throw new UndoRefusedException(commit, inTheWay, List.of());
+    } else if (!rewritten.isEmpty()) {
+      log.check(rewritten.stream().filter(this::isPending).toList(), List.of(), List.of());
     }
   }
 

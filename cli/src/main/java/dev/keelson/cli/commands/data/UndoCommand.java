@@ -4,7 +4,7 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
-import dev.keelson.client.internal.table.UndoCommits;
+import dev.keelson.client.internal.undo.UndoMessages;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -31,7 +31,7 @@ public final class UndoCommand extends Subcommand {
           .history()
           .commit(undoing)
           .message()
-          .equals(UndoCommits.MESSAGE + commit)) {
+          .equals(UndoMessages.ofUndo(commit))) {
         out()
             .printf(
                 "Commit %d finished undoing commit %d. `keelson log` lists its parts.%n",

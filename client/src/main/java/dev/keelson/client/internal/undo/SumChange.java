@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.undo;
 
 import dev.keelson.client.History;
-import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
@@ -12,18 +11,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a commit did to the objects of one sum, and how an {@link Undo} takes that back. */
 final class SumChange {
-  /**
-   * How many notes a sum keeps. A full list stays full, and its first number only rises. Nothing is
-   * known of the commits up to that one.
-   */
-  private static final int MOST_UNDONE = 1000;
-
   final long id;
   final List<History.Change> objects = new ArrayList<>();
   private History.@Nullable Change root;
@@ -62,23 +53,9 @@ final class SumChange {
     return stands;
   }
 
-  /**
-   * Takes back what the commit added, and leaves later additions. No value shows whether that has
-   * been done before, so the sum keeps a note of it. Where the notes cannot tell, the history does.
-   */
-  void revertAddition(Tx tx, long commit, BooleanSupplier wasEverUndone) {
+  /** Takes back what the commit added, and leaves later additions. */
+  void revertAddition(Tx tx) {
     StoredSums sums = new StoredSums(tx);
-    List<Long> notes = sums.load(id).undone();
-    // A note that is older than its commit came with an import.
-    boolean notesTell = commit > horizon(notes) && !notesBefore().contains(commit);
-    if (notesTell || !notesBefore().equals(notesAfter())) {
-      sums.setUndone(id, notesAfterUndo(notes, commit));
-    } else {
-      checkNeverUndone(commit, wasEverUndone);
-      // Any undo that the second, short search misses changes the total, and so conflicts.
-      long unused = sums.total(id);
-      checkNeverUndone(commit, wasEverUndone);
-    }
     long added = added();
     if (added == Long.MIN_VALUE) { // Its opposite is one more than a long holds.
       sums.add(id, 1);
@@ -87,54 +64,19 @@ final class SumChange {
     sums.add(id, -added);
   }
 
-  private void checkNeverUndone(long commit, BooleanSupplier wasEverUndone) {
-    if (wasEverUndone.getAsBoolean()) {
-      throw refusal(commit, "has had this change undone already");
-    }
-  }
-
-  private List<Long> notesBefore() {
+  List<Long> notesBefore() {
     return decode(root == null ? null : root.before()).undone();
   }
 
-  private List<Long> notesAfter() {
+  List<Long> notesAfter() {
     return decode(root == null ? null : root.after()).undone();
   }
 
-  /** If the commit is an undo itself, its own notes are reversed too. */
-  private List<Long> notesAfterUndo(List<Long> now, long commit) {
-    List<Long> before = notesBefore();
-    List<Long> after = notesAfter();
-    TreeSet<Long> toNote = new TreeSet<>(before);
-    after.forEach(toNote::remove);
-    toNote.remove(horizon(before));
-    toNote.add(commit);
-    TreeSet<Long> toClear = new TreeSet<>(after);
-    before.forEach(toClear::remove);
-
-    TreeSet<Long> notes = new TreeSet<>(now);
-    if (toNote.floor(horizon(now)) != null || toClear.floor(horizon(now)) != null) {
-      throw refusal(
-          commit,
-          "remembers only its last %d undos, and cannot tell whether this one was made already. Correct it with an addition"
-              .formatted(MOST_UNDONE));
-    } else if (toNote.stream().anyMatch(notes::contains) || !notes.containsAll(toClear)) {
-      throw refusal(commit, "has had this change undone already");
-    }
-    notes.addAll(toNote);
-    notes.removeAll(toClear);
-    while (notes.size() > MOST_UNDONE) {
-      notes.removeFirst();
-    }
-    return List.copyOf(notes);
-  }
-
-  private static long horizon(List<Long> notes) {
-    return notes.size() < MOST_UNDONE ? 0 : notes.getFirst();
-  }
-
-  private UndoRefusedException refusal(long commit, String reason) {
-    return new UndoRefusedException(commit, "Sum#" + id + " " + reason, List.of(id));
+  /** What it added, or created or deleted the sum with. An overflow wraps around. */
+  long addedModulo64Bits() {
+    return objects.stream()
+        .mapToLong(change -> decode(change.after()).value() - decode(change.before()).value())
+        .sum();
   }
 
   private long added() {
@@ -147,7 +89,7 @@ final class SumChange {
     return Math.subtractExact(after, before);
   }
 
-  private static SumObject decode(byte @Nullable [] value) {
+  static SumObject decode(byte @Nullable [] value) {
     return value == null ? SumObject.ZERO : StoredForms.installed().sums().decode(value);
   }
 }

@@ -13,13 +13,14 @@ import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableChanges;
 import dev.keelson.client.internal.table.TableHook;
-import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Undoes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -35,8 +36,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,17 +45,32 @@ import org.jspecify.annotations.Nullable;
  * The body of a transaction that reverses a commit.
  *
  * <p>It compares values, not version numbers. So once the later commits have been undone, an
- * earlier one can be too. Indexes and sets are compared and reversed by entry, and roots by name.
+ * earlier one can be too. Where equal values prove nothing, it asks the log. Indexes and sets are
+ * compared and reversed by entry, and roots by name.
  */
-public final class Undo implements Function<Tx, Boolean> {
+public final class Undo {
+  /** What only the log can tell. */
+  public interface LogCheck {
+    /**
+     * Refuses unless the commit is in force, and no later one in force has changed these objects.
+     *
+     * @param sums those that the commit added to
+     * @param noted as {@link #sumsThatNoteIt} gives them
+     */
+    void check(List<Long> objects, List<Long> sums, List<Long> noted);
+  }
+
   private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
 
   private final long commit;
-  private final BooleanSupplier wasEverUndone;
   private final long[] ids;
   private final List<RootChange> roots = new ArrayList<>();
   private final TableChanges tables;
   private final List<History.Change> objects = new ArrayList<>();
+
+  /** The objects of the indexes, sums and tables that the commit deleted. */
+  private final List<History.Change> ofDeleted = new ArrayList<>();
+
   private final List<SumChange> createdSums = new ArrayList<>();
   private final List<SumChange> additions = new ArrayList<>();
   private final Collection<EntryDifference> indexes;
@@ -79,13 +93,10 @@ public final class Undo implements Function<Tx, Boolean> {
   /**
    * @param changes also those to the objects that hold the roots. Each has a {@link #fingerprint}
    *     in place of its later value.
-   * @param wasEverUndone searches the history, up to the present, for an undo of the commit
    */
-  public Undo(
-      long commit, String message, List<History.Change> changes, BooleanSupplier wasEverUndone) {
-    this.wasEverUndone = wasEverUndone;
+  public Undo(long commit, boolean wasUndo, List<History.Change> changes) {
     this.commit = commit;
-    wasUndo = message.startsWith(UndoCommits.MESSAGE);
+    this.wasUndo = wasUndo;
     List<History.Change> nodes = new ArrayList<>();
     List<History.Change> sums = new ArrayList<>();
     List<History.Change> ofTables = new ArrayList<>();
@@ -102,7 +113,7 @@ public final class Undo implements Function<Tx, Boolean> {
     }
     ids = changes.stream().mapToLong(History.Change::id).toArray();
     tables = new TableChanges(commit, ofTables);
-    objects.addAll(tables.ofDropped());
+    ofDeleted.addAll(tables.ofDropped());
     addSums(sums);
     Optional<IndexChanges> byEntry =
         StoredForms.ifInstalled().flatMap(forms -> IndexChanges.of(nodes, forms));
@@ -111,7 +122,7 @@ public final class Undo implements Function<Tx, Boolean> {
         sorted ->
             nodes.stream()
                 .filter(node -> !sorted.covered().contains(node.id()))
-                .forEach(objects::add),
+                .forEach(ofDeleted::add),
         () -> wholeNodes.addAll(nodes));
   }
 
@@ -135,7 +146,7 @@ public final class Undo implements Function<Tx, Boolean> {
 
   private void addSums(List<History.Change> sums) {
     if (StoredForms.ifInstalled().isEmpty()) {
-      // Bytes will do for a sum's creation or deletion. An addition needs a note in the sum.
+      // Bytes will do for a sum's creation or deletion. An addition needs its numbers.
       List<Long> added =
           sums.stream()
               .filter(sum -> sum.before() != null && sum.after() != null)
@@ -147,21 +158,16 @@ public final class Undo implements Function<Tx, Boolean> {
             "An addition to a sum cannot be reversed without the library keelson-objects. Use `keelson undo`",
             added);
       }
-      objects.addAll(sums);
+      ofDeleted.addAll(sums);
       return;
     }
     for (SumChange sum : SumChange.of(sums)) {
       if (sum.isDeletion()) {
-        objects.addAll(sum.objects);
+        ofDeleted.addAll(sum.objects);
       } else {
         (sum.isCreation() ? createdSums : additions).add(sum);
       }
     }
-  }
-
-  /** Whether the commit says that it is an undo itself. */
-  public boolean wasUndo() {
-    return wasUndo;
   }
 
   /** Names what it changes besides ordinary objects: roots, sums, indexes and sets. */
@@ -171,6 +177,27 @@ public final class Undo implements Function<Tx, Boolean> {
             Stream.concat(createdSums.stream(), additions.stream()).map(sum -> "Sum " + sum.id),
             indexes.stream().map(each -> each.index.type() + " " + each.index.root()))
         .flatMap(names -> names);
+  }
+
+  /** Whether it is of an object that is no part of an index, a sum, a table or the roots. */
+  static boolean isOrdinary(History.Change change) {
+    return BaseView.isObject(change.id())
+        && !isOfSum(change)
+        && Stream.of(change.before(), change.after())
+            .noneMatch(value -> Membership.isInternal(value) || IndexNodes.isNode(value))
+        && !SealFormat.isOne(change.id(), change.after());
+  }
+
+  public LongStream ordinaryObjects() {
+    return objects.stream().mapToLong(History.Change::id);
+  }
+
+  public List<Long> sumsAddedTo() {
+    return additions.stream().map(sum -> sum.id).toList();
+  }
+
+  public List<String> rootNames() {
+    return roots.stream().map(RootChange::name).toList();
   }
 
   /** Whether the commit changed any of the application's roots. */
@@ -205,7 +232,7 @@ public final class Undo implements Function<Tx, Boolean> {
   public void revertLinksTo(Tx tx, LongPredicate targets) {
     forgetChanged();
     revertRoots(tx, targets);
-    indexes.forEach(difference -> revertEntries(tx, difference, targets));
+    indexes.forEach(difference -> revertEntries(tx, difference, targets, id -> false));
     checkNoneChanged();
   }
 
@@ -233,53 +260,92 @@ public final class Undo implements Function<Tx, Boolean> {
     }
   }
 
-  @Override
-  public Boolean apply(Tx tx) {
-    putBack(tx, id -> false);
+  /** Reverses the commit in a transaction of its own. */
+  public void applyIn(Tx tx, LogCheck log) {
+    forgetChanged();
+    prefetch(tx);
+    List<Long> rewritten =
+        ordinaryObjects().filter(id -> tx.storedVersion(id) != commit).boxed().toList();
+    boolean isInForce = rewritten.isEmpty() && showsNoUndo(tx);
+    List<Long> noted = sumsThatNoteIt(tx);
+    objects.forEach(change -> revert(tx, change));
+    revertStructures(tx, id -> false);
+    if (!isInForce) {
+      log.check(rewritten, sumsAddedTo(), noted);
+    }
+    SumNotes notes = new SumNotes(tx);
+    revertAdditions(tx, notes);
+    notes.write();
     keepTables(tx);
-    tx.setMessage(UndoCommits.MESSAGE + commit);
-    return true;
+    tx.describeUndo(Undoes.of(Undoes.Kind.UNDO, commit), UndoMessages.ofUndo(commit), true);
+  }
+
+  /** Whether something is unwritten since the commit that any undo of it would have written. */
+  private boolean showsNoUndo(Tx tx) {
+    return additions.isEmpty()
+        ? objects.stream()
+            .anyMatch(
+                change -> !Arrays.equals(fingerprint(change.id(), change.before()), change.after()))
+        : additions.stream().allMatch(sum -> tx.storedVersion(sum.id) <= commit);
   }
 
   /**
-   * Writes all but the entries of tables.
+   * Writes all but ordinary objects and the entries of tables, for a commit that is in force.
    *
-   * @param merges may take back the change of an ordinary object in its own way, and says if it has
+   * @param isTidied tells the created objects that a colleague has deleted, whose entries may be
+   *     back already
    */
-  public void putBack(Tx tx, LongPredicate merges) {
+  public void putBackStructures(Tx tx, SumNotes notes, LongPredicate isTidied) {
     forgetChanged();
+    prefetch(tx);
+    revertStructures(tx, isTidied);
+    revertAdditions(tx, notes);
+  }
+
+  /** The sums whose {@link SumNotes} list the commit. Comes before any write. */
+  public List<Long> sumsThatNoteIt(Tx tx) {
+    return additions.stream()
+        .filter(sum -> IndexNodes.isOfSum(tx.get(sum.id)) && tx.storedVersion(sum.id) > commit)
+        .filter(sum -> new StoredSums(tx).load(sum.id).undone().contains(commit))
+        .map(sum -> sum.id)
+        .toList();
+  }
+
+  private void prefetch(Tx tx) {
     tx.prefetch(
         LongStream.concat(
                 Stream.concat(
-                        Stream.of(objects, wholeNodes),
+                        Stream.of(objects, ofDeleted, wholeNodes),
                         Stream.concat(createdSums.stream(), additions.stream())
                             .map(sum -> sum.objects))
                     .flatMap(List::stream)
                     .mapToLong(History.Change::id),
                 indexes.stream().mapToLong(difference -> difference.index.root()))
             .toArray());
-    for (History.Change change : objects) {
-      if (!merges.test(change.id())) {
-        revert(
-            tx,
-            change,
-            Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
-      }
-    }
+  }
+
+  private void revertStructures(Tx tx, LongPredicate isTidied) {
+    ofDeleted.forEach(change -> revert(tx, change));
     revertRoots(tx, linksLeft);
     changedObjects.addAll(tables.changedSince(tx));
     revertWholeNodes(tx);
     for (EntryDifference difference : indexes) {
-      if (revertEntries(tx, difference, linksLeft) && difference.isCreation()) {
+      if (revertEntries(tx, difference, linksLeft, isTidied) && difference.isCreation()) {
         deleteIndex(tx, difference.index);
       }
     }
     revertSums(tx);
     checkNoneChanged();
-    additions.forEach(sum -> sum.revertAddition(tx, commit, wasEverUndone));
   }
 
-  /** Follows {@link #putBack}. No member of a table may be written afterwards. */
+  private void revertAdditions(Tx tx, SumNotes notes) {
+    for (SumChange sum : additions) {
+      notes.add(commit, sum);
+      sum.revertAddition(tx);
+    }
+  }
+
+  /** Follows {@link #putBackStructures}. No member of a table may be written afterwards. */
   public void keepTables(Tx tx) {
     try {
       TableHook.of(tx).finish(true);
@@ -303,8 +369,8 @@ public final class Undo implements Function<Tx, Boolean> {
     return refusal;
   }
 
-  private void revert(Tx tx, History.Change change, boolean stands) {
-    if (stands) {
+  private void revert(Tx tx, History.Change change) {
+    if (Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after())) {
       tx.system().restore(change.id(), change.before());
     } else {
       changedObjects.add(change.id());
@@ -338,7 +404,8 @@ public final class Undo implements Function<Tx, Boolean> {
   }
 
   /** Tells whether nothing was in the way. */
-  private boolean revertEntries(Tx tx, EntryDifference difference, LongPredicate targets) {
+  private boolean revertEntries(
+      Tx tx, EntryDifference difference, LongPredicate targets, LongPredicate isTidied) {
     IndexId index = difference.index;
     if (tx.get(index.root()) == null) {
       changedObjects.add(index.root());
@@ -348,6 +415,12 @@ public final class Undo implements Function<Tx, Boolean> {
     after.values().removeIf(id -> !targets.test(id));
     Tree tree = new Tree(tx, index);
     tree.prefetchLeaves(after.keySet());
+    after
+        .entrySet()
+        .removeIf(
+            entry ->
+                isTidied.test(entry.getValue())
+                    && tree.get(entry.getKey()) == orZero(difference.before().get(entry.getKey())));
     int changedBefore = changedEntries.size();
     after.forEach(
         (key, id) -> {

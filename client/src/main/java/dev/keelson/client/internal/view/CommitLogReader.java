@@ -8,13 +8,19 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Reads the servers' record of who committed what, and when. */
@@ -72,6 +78,41 @@ public record CommitLogReader(PastReads reads) {
     long end = reads.newest();
     return Streams.until(
         () -> follower.position < end ? follower.next(Duration.ZERO) : Optional.empty());
+  }
+
+  /** Tells of the commits after one and up to another, in order. */
+  public void forEachRecord(long after, long through, BiConsumer<Long, CommitRecord> each) {
+    for (long position = after; position < through; ) {
+      List<Version> some = fetch(position, (int) Math.min(through - position, Limits.LOG_COMMITS));
+      if (some.isEmpty()) {
+        reads.newest(); // After that, even another gateway has reached them.
+      }
+      for (Version next : some) {
+        position = next.number();
+        if (position <= through) {
+          each.accept(position, CommitRecord.CODEC.decode(next.bytes()));
+        }
+      }
+    }
+  }
+
+  /** By their numbers. One that a take-over lost is left out. */
+  public NavigableMap<Long, CommitRecord> recordsOf(Collection<Long> commits) {
+    NavigableMap<Long, CommitRecord> found = new TreeMap<>();
+    TreeSet<Long> due = new TreeSet<>(commits);
+    due.removeIf(commit -> TakeOver.thatLost(commit, reads.session().takeOvers()) != null);
+    while (!due.isEmpty()) {
+      long[] numbers = due.stream().limit(Limits.LOG_COMMITS).mapToLong(each -> each).toArray();
+      for (Version next :
+          reads.call(numbers[0], new Request.Commits(numbers), Reply.Scanned.class).versions()) {
+        found.put(next.number(), CommitRecord.CODEC.decode(next.bytes()));
+        due.remove(next.number());
+      }
+      if (due.remove(numbers[0])) {
+        found.put(numbers[0], record(numbers[0]));
+      }
+    }
+    return found;
   }
 
   public History.Follower follow(long after) {

@@ -9,8 +9,10 @@ import dev.keelson.protocol.Ids;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +107,18 @@ public final class Bookkeeping {
   /** The name of the alternative that has, or last had, this head. */
   @Nullable String alternativeWithHead(long id) {
     return alternatives.get(id);
+  }
+
+  /** The list of alternatives, and the objects of each. */
+  public Set<Long> ofAlternatives() {
+    Set<Long> ids = new HashSet<>(alternatives.keySet());
+    ids.add(directory);
+    for (long id : alternatives.keySet()) {
+      if (valueOf(id) instanceof byte[] head) {
+        Arrays.stream(Alternatives.head(head).chunks()).forEach(ids::add);
+      }
+    }
+    return ids;
   }
 
   boolean isDirectory(long id) {

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.work;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.UndoRefusedException;
-import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
@@ -10,9 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -33,53 +30,39 @@ public final class UndoPlan {
    *
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
-   * @param messages gives those of later commits
    * @param isUnlinked as {@link Undo#skipLinksTo} takes it
    */
-  public static Function<Tx, Boolean> of(
+  public static Consumer<Tx> of(
       long commit,
-      String message,
+      boolean wasUndo,
       List<Change> changes,
       Bookkeeping books,
       Alternatives all,
-      LongFunction<String> messages,
-      BooleanSupplier wasEverUndone,
+      Undo.LogCheck log,
       LongPredicate isUnlinked) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
             changes.stream().filter(each -> !BaseView.isObject(each.id())).toList();
-        Undo roots = new Undo(commit, message, buckets, wasEverUndone);
-        if (roots.wasUndo() || !roots.changesRoots()) {
+        Undo roots = new Undo(commit, wasUndo, buckets);
+        if (wasUndo || !roots.changesRoots()) {
           throw stepOf(load, commit, change.id());
         }
-        return roots;
+        return tx -> roots.applyIn(tx, log);
       }
     }
     Map<String, Long> returning = new TreeMap<>();
-    Undo undo =
-        new Undo(
-            commit,
-            message,
-            withWholeAlternatives(commit, changes, books, returning),
-            wasEverUndone);
+    Undo undo = new Undo(commit, wasUndo, withWholeAlternatives(commit, changes, books, returning));
     undo.skipLinksTo(isUnlinked);
     checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }
     return tx -> {
-      boolean result = undo.apply(tx);
+      undo.applyIn(tx, log);
       returning.forEach(
           (name, head) -> {
-            long last = tx.version(head);
-            if (!repeats(last, commit, messages)) {
-              throw new UndoRefusedException(
-                  commit,
-                  "The alternative \"%s\" has returned since, and commit %d has ended it"
-                      .formatted(name, last),
-                  List.of(head));
-            } else if (!all.listAgain(tx, name, head)) {
+            if (!all.listAgain(tx, name, head)) {
               throw new UndoRefusedException(
                   commit,
                   "Another alternative is called \"%s\" now. Merge or drop that first"
@@ -87,17 +70,12 @@ public final class UndoPlan {
                   List.of());
             }
           });
-      return result;
     };
   }
 
   /** Refuses a commit that has any bookkeeping, so that the undo can be one of several. */
   public static Undo ofPlainCommit(
-      long commit,
-      String message,
-      List<Change> changes,
-      Bookkeeping books,
-      BooleanSupplier wasEverUndone) {
+      long commit, boolean wasUndo, List<Change> changes, Bookkeeping books) {
     for (Change change : changes) {
       long id = change.id();
       if (books.loadRecordedIn(id) instanceof String load) {
@@ -109,7 +87,7 @@ public final class UndoPlan {
             List.of(id));
       }
     }
-    Undo undo = new Undo(commit, message, changes, wasEverUndone);
+    Undo undo = new Undo(commit, wasUndo, changes);
     checkFillsNoLoad(undo, commit, books);
     return undo;
   }
@@ -122,18 +100,6 @@ public final class UndoPlan {
                 throw stepOf(load, commit, id);
               }
             });
-  }
-
-  /** Whether a commit is an earlier one, or has made it again by undoing its undo. */
-  private static boolean repeats(long later, long earlier, LongFunction<String> messages) {
-    long commit = later;
-    boolean isReversed = false;
-    while (commit > earlier) {
-      long undone = UndoCommits.undoneBy(messages.apply(commit));
-      commit = undone < commit ? undone : 0;
-      isReversed = !isReversed;
-    }
-    return commit == earlier && !isReversed;
   }
 
   /** Leaves out the directory, and notes the alternatives that the commit merged or dropped. */

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * side has changed takes that side's value. One that both have changed is a conflict, even if they
  * agree: each may have taken one from a count.
  *
- * <p>To revert a commit, give what it stored as the base, what it replaced as mine, and the present
- * value as theirs.
- *
  * @param bases every version that mine may have been made from. A side has left a field unchanged
  *     only if it equals all of them. If there is none, every field is a conflict.
  */
@@ -33,6 +30,14 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
     theirs.fields().fieldNames().forEachRemaining(names::add);
     mine.fields().fieldNames().forEachRemaining(names::add);
     return names;
+  }
+
+  /** The fields in which two versions differ, whichever came first. */
+  public static List<String> differences(Document one, Document other) {
+    return new FieldMerge(List.of(), other, one)
+        .fields().stream()
+            .filter(field -> !keeps(one, other, field) && !keeps(other, one, field))
+            .toList();
   }
 
   /** The side that has the field's merged value, or null if it is a conflict. */

@@ -1,0 +1,54 @@
+package dev.keelson.cli.commands.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cli.commands.ObjectNames;
+import dev.keelson.client.History.Change;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.internal.cbor.ForeignCbor;
+import dev.keelson.objects.internal.merge.FieldMerge;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one commit did to one object. */
+sealed interface FieldWrite {
+  long commit();
+
+  /**
+   * A record's fields.
+   *
+   * @param values empty for a field that it removed
+   * @param isChange false if it changed no field. It can then only have been meant to set them all
+   */
+  record Fields(long commit, String type, Map<String, Optional<JsonNode>> values, boolean isChange)
+      implements FieldWrite {}
+
+  /** A creation, a deletion, or a change of anything but a record's fields. */
+  record Whole(long commit, boolean isCreation, byte @Nullable [] value) implements FieldWrite {}
+
+  static FieldWrite of(long commit, Change change) {
+    Document before = recordIn(change.before());
+    Document after = recordIn(change.after());
+    if (before == null || after == null || !before.type().equals(after.type())) {
+      return new Whole(commit, change.before() == null, change.after());
+    }
+    List<String> changed = FieldMerge.differences(before, after);
+    Collection<String> names =
+        changed.isEmpty() ? new FieldMerge(List.of(), before, after).fields() : changed;
+    Map<String, Optional<JsonNode>> values = new LinkedHashMap<>();
+    names.forEach(name -> values.put(name, Optional.ofNullable(after.fields().get(name))));
+    return new Fields(commit, after.type(), values, !changed.isEmpty());
+  }
+
+  /** Null unless it is an application's record that can be rewritten without loss. */
+  static @Nullable Document recordIn(byte @Nullable [] value) {
+    return value != null
+            && !ObjectNames.typeOf(value).matches("(?s)\\(.*|.*<.*")
+            && ForeignCbor.firstLoss(value) == null
+        ? Document.decode(value)
+        : null;
+  }
+}

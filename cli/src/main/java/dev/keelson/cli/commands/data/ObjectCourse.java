@@ -1,0 +1,83 @@
+package dev.keelson.cli.commands.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cli.commands.data.FieldWrite.Fields;
+import dev.keelson.cli.commands.data.FieldWrite.Whole;
+import dev.keelson.client.internal.Revert.Fate;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.internal.merge.FieldMerge;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An object's writes since the start of a revert's span. */
+final class ObjectCourse {
+  final List<FieldWrite> writes = new ArrayList<>();
+  private final byte @Nullable [] atStart;
+
+  ObjectCourse(byte @Nullable [] atStart) {
+    this.atStart = atStart;
+  }
+
+  /** Its value if only the writes that stand had been made. Only what the author wrote differs. */
+  byte @Nullable [] reverted(byte @Nullable [] present, LongFunction<Fate> fates) {
+    byte[] base = atStart;
+    List<Fields> standing = new ArrayList<>();
+    Set<String> ofAuthor = new HashSet<>();
+    boolean isWholeOfAuthor = false;
+    for (FieldWrite write : writes) {
+      Fate fate = fates.apply(write.commit());
+      boolean isAuthors = fate == Fate.TAKEN || fate == Fate.UNDONE;
+      switch (write) {
+        case Whole whole when fate == Fate.STANDS -> {
+          base = whole.value();
+          standing.clear();
+        }
+        case Whole _ -> isWholeOfAuthor |= isAuthors;
+        case Fields fields when fate == Fate.STANDS -> standing.add(fields);
+        case Fields fields when isAuthors && fields.isChange() ->
+            ofAuthor.addAll(fields.values().keySet());
+        case Fields _ -> {}
+      }
+    }
+    Document wanted = FieldWrite.recordIn(base);
+    for (Fields write : standing) {
+      if (wanted == null || !wanted.type().equals(write.type())) {
+        return present;
+      }
+      for (var field : write.values().entrySet()) {
+        set(wanted, field.getKey(), field.getValue().orElse(null));
+      }
+    }
+    if (wanted == null) {
+      return isWholeOfAuthor ? base : present;
+    }
+    byte[] whole = standing.isEmpty() ? base : wanted.encode();
+    Document now = FieldWrite.recordIn(present);
+    if (isWholeOfAuthor && (now == null || !now.type().equals(wanted.type()))) {
+      return whole;
+    } else if (now == null || !now.type().equals(wanted.type())) {
+      return present;
+    }
+    List<String> differences = FieldMerge.differences(now, wanted);
+    boolean areAllAuthors = isWholeOfAuthor || ofAuthor.containsAll(differences);
+    if (standing.isEmpty() && areAllAuthors) {
+      return whole;
+    }
+    List<String> back =
+        areAllAuthors ? differences : differences.stream().filter(ofAuthor::contains).toList();
+    back.forEach(name -> set(now, name, wanted.fields().get(name)));
+    return back.isEmpty() ? present : now.encode();
+  }
+
+  private static void set(Document document, String field, @Nullable JsonNode value) {
+    if (value == null) {
+      document.fields().remove(field);
+    } else {
+      document.fields().set(field, value);
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package dev.keelson.client.internal.undo;
+
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.view.CommitLogReader;
+import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Undoes;
+import dev.keelson.protocol.Undoes.Kind;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Finds out from the log which commits are {@link InForce}. A commit's record says what it takes
+ * back. That counts only if those commits were in force, and the {@link UndoEvidence} bears it out.
+ * Otherwise it is a commit like any other, so no writer can pass off a commit as undone.
+ */
+public final class UndoLog {
+  /** Stands for all the commits that have left the history. */
+  private static final long DROPPED = 0;
+
+  /**
+   * What a commit says of itself.
+   *
+   * @param isSpan whether it took back only those of the commits that were in force
+   */
+  private record Statement(Undoes undoes, boolean isSpan) {}
+
+  private final CommitLogReader log;
+  private final UndoEvidence evidence;
+  private final BiConsumer<Long, CommitRecord> listener;
+  private final Map<Long, Statement> statements = new HashMap<>();
+
+  /** For each commit, those that name it. */
+  private final Map<Long, List<Long>> namedBy = new HashMap<>();
+
+  // The commits after the one and up to the other have been read.
+  private long start;
+  private long end;
+
+  /** Where the history begins, once a read has gone past that. */
+  private long horizon;
+
+  /**
+   * @param listener is told of each commit after the start, once and in order
+   */
+  public UndoLog(
+      CommitLogReader log,
+      UndoEvidence evidence,
+      long start,
+      BiConsumer<Long, CommitRecord> listener) {
+    this.log = log;
+    this.evidence = evidence;
+    this.listener = listener;
+    this.start = start;
+    end = start;
+  }
+
+  /** Whether a commit says that it is an undo or a part of one. */
+  public static boolean callsItselfUndo(CommitRecord record) {
+    Kind kind = undoesIn(record).kind();
+    return kind != Kind.NOTHING && kind != Kind.REVERT;
+  }
+
+  /** Reads on to the present, and returns that. */
+  public long catchUp() {
+    log.forEachRecord(
+        end,
+        log.reads().newest(),
+        (commit, record) -> {
+          note(commit, record);
+          listener.accept(commit, record);
+          end = commit;
+        });
+    return end;
+  }
+
+  /** The state after the commits read so far. It knows of these, and of all that bear on them. */
+  public InForce about(Collection<Long> commits) {
+    InForce state = new InForce();
+    List<Long> unproven = new ArrayList<>();
+    for (long commit : relatedTo(commits)) {
+      if (statements.get(commit) instanceof Statement statement) {
+        try {
+          if (statement.undoes.commits()[0] <= horizon) {
+            throw new SnapshotTooOldException("It takes back a commit that has left the history");
+          }
+          readingsOf(statement, state).stream()
+              .filter(undoes -> state.allows(undoes) && evidence.confirms(commit, undoes, state))
+              .findFirst()
+              .ifPresent(undoes -> state.add(commit, undoes));
+        } catch (SnapshotTooOldException e) {
+          horizon = log.oldest();
+          if (statement.undoes.commits()[0] > horizon) {
+            throw e;
+          }
+          checkBearsOnNone(commit, statement, unproven, commits);
+          unproven.add(commit);
+        }
+      }
+    }
+    return state;
+  }
+
+  /**
+   * A commit that names one which has left the history cannot be checked. It counts as an ordinary
+   * one, unless it may have taken back one of those asked about.
+   */
+  private void checkBearsOnNone(
+      long commit, Statement statement, List<Long> unproven, Collection<Long> asked) {
+    Set<Long> suspects = new HashSet<>(unproven);
+    Arrays.stream(statement.undoes.commits()).forEach(suspects::add);
+    suspects.retainAll(new HashSet<>(asked));
+    suspects.removeIf(each -> each <= horizon);
+    if (!suspects.isEmpty() && evidence.overlaps(commit, suspects)) {
+      throw new SnapshotTooOldException(
+          ("Commit %d may have undone some of the commits from %d to %d, together with one that the"
+                  + " history no longer reaches back to")
+              .formatted(commit, new TreeSet<>(suspects).first(), new TreeSet<>(suspects).last()));
+    }
+  }
+
+  /** A span does not say whether its revert counted the undos of commits before it. */
+  private static List<Undoes> readingsOf(Statement statement, InForce state) {
+    if (!statement.isSpan) {
+      return List.of(statement.undoes);
+    }
+    List<Long> all = state.toTakeBack(Arrays.stream(statement.undoes.commits()).boxed().toList());
+    List<Long> plain =
+        all.stream().filter(each -> state.undoesOf(each).kind() == Kind.NOTHING).toList();
+    return List.of(all, plain).stream()
+        .filter(commits -> !commits.isEmpty())
+        .distinct()
+        .map(commits -> Undoes.of(Kind.REVERT, commits.stream().mapToLong(n -> n).toArray()))
+        .toList();
+  }
+
+  /** In order. */
+  private Set<Long> relatedTo(Collection<Long> commits) {
+    while (true) {
+      TreeSet<Long> related = new TreeSet<>(commits);
+      Deque<Long> due = new ArrayDeque<>(related);
+      while (due.poll() instanceof Long commit) {
+        List<Long> next = new ArrayList<>(namedBy.getOrDefault(commit, List.of()));
+        if (statements.get(commit) instanceof Statement statement) {
+          Arrays.stream(statement.undoes.commits()).forEach(next::add);
+        }
+        if (commit == DROPPED) {
+          namedBy.keySet().stream().filter(each -> each <= horizon).forEach(next::add);
+        } else if (commit <= horizon) {
+          next.add(DROPPED);
+        }
+        next.stream().filter(related::add).forEach(due::add);
+      }
+      if (!(related.higher(horizon) instanceof Long oldest) || oldest > start) {
+        return related;
+      }
+      readBackTo(oldest - 1);
+    }
+  }
+
+  private void readBackTo(long earlier) {
+    try {
+      log.forEachRecord(earlier, start, this::note);
+      start = earlier;
+    } catch (SnapshotTooOldException e) {
+      horizon = log.oldest();
+      if (earlier >= horizon) {
+        throw e;
+      }
+    }
+  }
+
+  private void note(long commit, CommitRecord record) {
+    Statement statement =
+        record.undoes() == null
+                && UndoMessages.revertIn(record.message()) instanceof UndoMessages.Span span
+                && span.first() > 0
+                && span.last() < commit
+            ? new Statement(Undoes.of(Kind.REVERT, commitsIn(span)), true)
+            : new Statement(undoesIn(record), false);
+    if (isWellFormed(commit, statement.undoes) && statements.put(commit, statement) == null) {
+      for (long other : statement.undoes.commits()) {
+        namedBy.computeIfAbsent(other, unused -> new ArrayList<>()).add(commit);
+      }
+    }
+  }
+
+  /** The span's first commit stands for all of those that have left the history. */
+  private long[] commitsIn(UndoMessages.Span span) {
+    TreeSet<Long> commits = new TreeSet<>();
+    BiConsumer<Long, CommitRecord> add =
+        (commit, record) -> {
+          if (record.author().equals(span.author())) {
+            commits.add(commit);
+          }
+        };
+    try {
+      log.forEachRecord(span.first() - 1, span.last(), add);
+    } catch (SnapshotTooOldException e) {
+      horizon = log.oldest();
+      commits.add(span.first());
+      log.forEachRecord(Math.max(horizon, span.first()), span.last(), add);
+    }
+    return commits.stream().mapToLong(each -> each).toArray();
+  }
+
+  private static Undoes undoesIn(CommitRecord record) {
+    return record.undoes() instanceof Undoes undoes
+        ? undoes
+        : UndoMessages.undoIn(record.message());
+  }
+
+  private static boolean isWellFormed(long commit, Undoes undoes) {
+    long[] named = undoes.commits();
+    return undoes.kind() != Kind.NOTHING
+        && (undoes.kind() == Kind.REVERT ? named.length > 0 : named.length == 1)
+        && named[0] > 0
+        && named[named.length - 1] < commit
+        && IntStream.range(1, named.length).allMatch(i -> named[i - 1] < named[i]);
+  }
+}
