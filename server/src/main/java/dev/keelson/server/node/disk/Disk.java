@@ -166,6 +166,7 @@ public final class Disk implements Closeable {
   static Disk open(
       DiskReads reads, Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
       throws IOException {
+    PassingErrors.prepare();
     return DiskReserve.lendTo(settings.folder(), () -> tryToOpen(reads, settings, onDurable, halt));
   }
 

@@ -30,6 +30,11 @@ public final class PassingErrors {
 
   private PassingErrors() {}
 
+  /** Call it at a start, since learning to tell errors apart takes a file descriptor. */
+  public static void prepare() {
+    var _ = SystemError.values();
+  }
+
   /** Waits out any failure. A refusal is an answer, and is thrown at once. */
   public static <T> T outlast(String what, Call<T> call) throws IOException {
     return repeat(what, call, failure -> !isRefusal(failure));
