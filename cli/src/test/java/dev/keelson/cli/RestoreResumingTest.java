@@ -112,6 +112,17 @@ class RestoreResumingTest {
   }
 
   @Test
+  void aClusterWithABaselineOrAnAreaIsNotEmpty() {
+    try (LocalCluster fresh = Clusters.started(scratch, small(1))) {
+      keelson("baseline", "keep", "start", at(fresh)).succeeds();
+      keelson("restore", full, at(fresh)).failsWith("not empty");
+      keelson("baseline", "drop", "start", at(fresh)).succeeds();
+      keelson("area", "create", "navy", at(fresh)).succeeds();
+      keelson("restore", full, at(fresh)).failsWith("not empty");
+    }
+  }
+
+  @Test
   void nobodyElseChangesAnUnfinishedRestore() throws IOException {
     Restore restore = Restore.of(List.of(full, changes), SILENT);
     try (LocalCluster fresh = Clusters.started(scratch, small(1));

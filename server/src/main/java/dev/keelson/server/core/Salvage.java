@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import java.util.Collections;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
@@ -355,20 +356,24 @@ public final class Salvage {
     return changes;
   }
 
+  /** The most advanced log has all that was committed, unless the database went back in time. */
   private static Ledger chooseHistory(List<Survivor> survivors) throws Impossible {
     if (survivors.isEmpty()) {
       throw new Impossible("None of these nodes ever received the database");
     } else if (survivors.stream().map(one -> one.logged.identity()).distinct().count() > 1) {
       throw new Impossible("These folders belong to different databases");
     }
-    return survivors.stream()
-        .filter(candidate -> survivors.stream().allMatch(one -> one.agreesWith(candidate.logged)))
-        .max(
+    Survivor newest =
+        Collections.max(
+            survivors,
             Comparator.<Survivor>comparingLong(one -> one.lastTerm)
-                .thenComparingLong(one -> one.lastIndex))
-        .orElseThrow(
-            () -> new Impossible("These folders hold histories that contradict each other"))
-        .logged;
+                .thenComparingLong(one -> one.lastIndex));
+    if (!survivors.stream().allMatch(one -> one.agreesWith(newest))) {
+      throw new Impossible(
+          "These folders hold histories that contradict each other, as those from before and after"
+              + " a `vouch` or a take-over do. Give only the folders of one history");
+    }
+    return newest.logged;
   }
 
   private void pool(Survivor survivor) {

@@ -1,5 +1,9 @@
 package dev.keelson.server.core;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import dev.keelson.server.history.HistoryImage;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.host.HistoryStore;
@@ -44,6 +48,14 @@ final class Survivor {
 
   /** The encoded batches that follow {@link #committed}. */
   final List<byte[]> tail = new ArrayList<>();
+
+  /** By the epoch with which they began, the terms after {@link #committed} that have commits. */
+  private final Map<Long, Long> busyTerms = new HashMap<>();
+
+  /** The terms after {@link #committed} of which it has only the election. */
+  private final Set<Long> idleTerms = new HashSet<>();
+
+  private @Nullable Long epochOfTerm;
 
   final long lastTerm;
   final long lastIndex;
@@ -106,21 +118,29 @@ final class Survivor {
     for (Feed.Unsettled unsettled : image.unsettled()) {
       unsettled.decisions().forEach(this::note);
     }
+    tail.forEach(entry -> idleTerms.add(entry.term()));
     for (LogEntry entry : tail) {
       if (entry.body() instanceof LogEntry.Data data) {
         this.tail.add(data.bytes());
-        apply(Batch.CODEC.decode(data.bytes()));
+        idleTerms.remove(entry.term());
+        apply(Batch.CODEC.decode(data.bytes()), entry.term());
       }
     }
   }
 
-  private void apply(Batch batch) {
+  private void apply(Batch batch, long term) {
     logged.advanceTo(batch.timeMillis());
     Iterator<Decision> inBatch = Decision.allIn(batch, logged.commitNumber()).iterator();
     for (Command command : batch.commands()) {
+      if (command instanceof Command.Epoch(long epoch) && epoch != logged.epoch() + 1) {
+        epochOfTerm = epoch; // Those within a term count up.
+      }
       logged.apply(command);
       if (command instanceof Command.Commit) {
         note(inBatch.next());
+        if (epochOfTerm != null) {
+          busyTerms.put(epochOfTerm, term);
+        }
       }
     }
   }
@@ -137,8 +157,16 @@ final class Survivor {
     return committed.topology().hasShard(shard) ? committed.shard(shard).floor() : 0;
   }
 
-  /** Whether that history has all that this node knows to be committed. */
-  boolean agreesWith(Ledger history) {
-    return history.descendsFrom(committed.epoch(), committed.commitNumber());
+  /**
+   * Whether a log that is at least as advanced has all that this node knows to be committed. That
+   * includes the election of each leader that it has commits of, since those come only after it.
+   */
+  boolean agreesWith(Survivor newest) {
+    return newest.logged.descendsFrom(committed.epoch(), committed.commitNumber())
+        && busyTerms.entrySet().stream()
+            .allMatch(
+                term ->
+                    newest.logged.descendsFrom(term.getKey(), 0)
+                        || newest.idleTerms.contains(term.getValue()));
   }
 }

@@ -485,6 +485,10 @@ final class Sequencer {
       if (ledger.commitNumber() != begin.commitNumber()) {
         return new Refused(
             Reason.INVALID, "This cluster is not empty: a client has just committed");
+      } else if (!ledger.areas().isEmpty() || !ledger.history().baselines().isEmpty()) {
+        return new Refused(
+            Reason.INVALID,
+            "This cluster is not empty: it has areas or baselines. Restore into a new one, from `keelson init`");
       }
       speculative.log(new Command.Restoring(true));
     }

@@ -83,6 +83,33 @@ class SalvageTest {
   }
 
   @Test
+  void anAbandonedCheckpointDoesNotOutweighLaterCommits() {
+    Disk vouchedFor = new Disk(0, 2).electsLeader().logs(30, 40);
+    assertThatThrownBy(() -> salvage(vouchedFor, new Disk(0, 3), new Disk(1, 3)))
+        .hasMessageContaining("contradict each other");
+  }
+
+  @Test
+  void neitherDoesAnAbandonedLogWithAHigherTerm() {
+    Disk vouchedFor = new Disk(0, 2).electsLeader().logs(30, 40);
+    Disk abandoned = new Disk(1, 2).logs(3);
+    abandoned.term += 5;
+    assertThatThrownBy(() -> salvage(vouchedFor, abandoned.electsLeader()))
+        .hasMessageContaining("contradict each other");
+  }
+
+  @Test
+  void leavesOutATermOfWhichOnlyTheElectionWasCommitted() throws Exception {
+    Disk deposed = new Disk(0, 2).logs(3).electsLeader().logs(40);
+    Disk next = new Disk(1, 2).logs(3);
+    next.log.add(
+        new WalRecord.Entries(
+            ++next.index, List.of(new LogEntry(++next.term, new LogEntry.Marker()))));
+    assertThat(contents(salvage(deposed, next.electsLeader())))
+        .isEqualTo(Map.of(id(0), 3, id(1), 3));
+  }
+
+  @Test
   void doesNotBridgeDecisionsThatNoDiskKeeps() {
     assertThatThrownBy(() -> salvage(new Disk(0, 2).logs(3), new Disk(1, 8).logs(9)))
         .isInstanceOf(Salvage.Impossible.class)
@@ -227,12 +254,13 @@ class SalvageTest {
     private int version;
     private int wholeThrough;
     private int readableFrom;
-    private long index = 10;
+    private long index;
     private long term = 2;
 
     Disk(int shard, int checkpoint) {
       this.shard = shard;
       this.checkpoint = checkpoint;
+      index = 10 + checkpoint;
       version = checkpoint;
       wholeThrough = checkpoint;
     }
@@ -288,7 +316,7 @@ class SalvageTest {
       byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
       NodeImage image =
           new NodeImage(
-              new LogSnapshot(10, 2, VOTERS, feed),
+              new LogSnapshot(10 + checkpoint, 2, VOTERS, feed),
               new ShardsImage(
                   List.of(new ReplicaImage(shard, checkpoint, wholeThrough, readableFrom)),
                   List.of()));
