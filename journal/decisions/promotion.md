@@ -29,6 +29,8 @@ only while the restore was unfinished. It now succeeds exactly if that backup wa
 
 ## Numbers
 
+**The size of the leap is replaced** by [a leap past take-overs](a-restore-leaps-past-take-overs.md). The rest holds.
+
 A restore skipped a billion commit numbers, but only before its last commit. The objects had been loaded by then, as versions 2, 3 and so on, which the
 original had used for other values. It now skips before the first object. Claim numbers skip with it.
 

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Promotions that meet one another, are interrupted or are repeated, and the backups before them.
@@ -346,6 +347,31 @@ class PromotionGapsTest extends RestoreFixture {
         earlierCommit = admin.describe().restoredAt();
       }
       live.stop();
+    }
+  }
+
+  /** A promoted database's commit numbers begin below those of the one that it replaces. */
+  static final class NumbersWentBackwards extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The numbers leap in the restore, and not in the promotion",
+      withExceptions = NumbersWentBackwards.class)
+  void aStandbyTakesItsNumbersPastRestoresThatWerePromotedMeanwhile() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster standby = rehearsalOf(old, file);
+    restored(old, file).stop();
+    Cluster live = restored(old, file);
+    long last = connect(live.options()).write(tx -> tx.create(VALUE));
+    live.stop();
+
+    keelson("promote", GONE, "--abandon-later-commits", standby.at()).succeeds();
+
+    if (connect(standby.options()).write(tx -> tx.create(VALUE)) <= last) {
+      throw new NumbersWentBackwards();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import java.util.Collections;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
@@ -18,6 +17,7 @@ import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,9 +1,5 @@
 package dev.keelson.server.core;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import dev.keelson.server.history.HistoryImage;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.host.HistoryStore;
@@ -23,9 +19,13 @@ import dev.keelson.server.wire.StageAssembler;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped node's disk tells of the database's history, read as its next start would. */

@@ -219,7 +219,9 @@ final class Openings implements LedgerView.Listener {
   private static boolean isChange(Request request) {
     return request instanceof Request.Ticketed ticketed
         ? isChange(ticketed.change())
-        : request instanceof Request.Commit || request instanceof Request.DropBaseline || request instanceof Request.Admin.Grant;
+        : request instanceof Request.Commit
+            || request instanceof Request.DropBaseline
+            || request instanceof Request.Admin.Grant;
   }
 
   /** Why this database is not for the session, or null if it is. */
