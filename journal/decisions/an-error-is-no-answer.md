@@ -26,6 +26,16 @@ Only the chosen ones were built.
 
 "No" is ENOENT, or a parent that is no folder. For "may I?" it is also EACCES, and read-only media.
 
+## On a real process
+
+One node, with the tester's preloaded library, and restarted as its service would. After each fault a client read every earlier commit and a baseline. Nothing was lost, and nothing was taken for damage.
+
+| fault | struck | the node exited, and came back |
+|---|---|---|
+| EIO in each of a start's first 158 calls on its data folder, in turn. The time ran out before its last call | 158 | 100 times |
+| EIO in the n-th call of each of twelve kinds, up to about the eleventh, during commits and checkpoints | 76 | 33 times |
+| EMFILE in three opens in a row, likewise | 48 | never |
+
 ## What it costs
 
 A command fails, and names the path, where it used to go on: for one, if an earlier cluster folder lies on a mount that gives errors. A node whose folder cannot be measured for a minute halts. The calls themselves are the same system calls.

@@ -260,7 +260,7 @@ class SalvageTest {
     Disk(int shard, int checkpoint) {
       this.shard = shard;
       this.checkpoint = checkpoint;
-      index = 10 + checkpoint;
+      index = 10L + checkpoint;
       version = checkpoint;
       wholeThrough = checkpoint;
     }
@@ -316,7 +316,7 @@ class SalvageTest {
       byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
       NodeImage image =
           new NodeImage(
-              new LogSnapshot(10 + checkpoint, 2, VOTERS, feed),
+              new LogSnapshot(10L + checkpoint, 2, VOTERS, feed),
               new ShardsImage(
                   List.of(new ReplicaImage(shard, checkpoint, wholeThrough, readableFrom)),
                   List.of()));
