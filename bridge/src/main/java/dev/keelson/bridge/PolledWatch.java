@@ -2,6 +2,7 @@ package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Watch;
 import dev.keelson.objects.Document;
@@ -11,6 +12,7 @@ import dev.keelson.objects.Matches;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,9 @@ final class PolledWatch {
 
   /** Why the watch ended. The program is told once it has taken the changes before that. */
   private @Nullable Throwable failure;
+
+  /** The program is told of this once, and the watch goes on. */
+  private @Nullable Throwable denial;
 
   PolledWatch(Runnable onClose) {
     this.onClose = onClose;
@@ -71,7 +76,20 @@ final class PolledWatch {
 
   private synchronized void add(List<Watch.Change> changes) {
     if (failure == null) {
-      changes.forEach(change -> untold.putLast(change.id(), change));
+      List<Long> denied = new ArrayList<>();
+      for (Watch.Change change : changes) {
+        if (change.isDenied()) {
+          denied.add(change.id());
+        } else {
+          untold.putLast(change.id(), change);
+        }
+      }
+      if (!denied.isEmpty()) {
+        denial =
+            new AccessDeniedException(
+                "The right to read %d watched objects, such as %d, has been taken away"
+                    .formatted(denied.size(), denied.getFirst()));
+      }
       notifyAll();
     }
   }
@@ -136,14 +154,22 @@ final class PolledWatch {
     long patience = TimeUnit.MILLISECONDS.toNanos(waitMillis);
     try {
       for (long left = patience;
-          left > 0 && batch.isEmpty() && untold.isEmpty() && !isClosed && failure == null;
+          left > 0
+              && batch.isEmpty()
+              && untold.isEmpty()
+              && !isClosed
+              && failure == null
+              && denial == null;
           left = patience - (System.nanoTime() - began)) {
         TimeUnit.NANOSECONDS.timedWait(this, left);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    if (batch.isEmpty()) {
+    if (batch.isEmpty() && denial instanceof Throwable once) {
+      denial = null;
+      return once;
+    } else if (batch.isEmpty()) {
       untold.values().stream()
           .sorted(Comparator.comparingLong(Watch.Change::version))
           .forEachOrdered(batch::add);

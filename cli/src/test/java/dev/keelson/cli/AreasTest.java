@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.objects.Change;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.Matches;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
@@ -20,14 +24,22 @@ import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
+import dev.keelson.protocol.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -164,7 +176,7 @@ class AreasTest extends RestoreFixture {
     }
     keelson("backup", scratch.resolve("stolen"), as(bob)).failsWith("may not take a backup");
     keelson("area", "grant", "ferry", "others", "read", as(bob)).failsWith("may not");
-    assertThat(keelson("roots", as(bob)).succeeds()).contains("outside your areas");
+    assertThat(keelson("roots", as(bob)).succeeds()).contains("ferry").doesNotContain("frigate");
     assertThat(keelson("log", as(bob)).succeeds()).doesNotContain("classified");
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, "--root=ferry", as(bob)).succeeds();
@@ -212,6 +224,125 @@ class AreasTest extends RestoreFixture {
             firm.<Boolean>read(
                 view -> ferry(view).parts().find(view, BY_TAG, "unsaved").isPresent()))
         .isTrue();
+  }
+
+  @Test
+  void groupIsSentNoNamesOfOtherShips() {
+    firm.history().keep("classified offer");
+    Database yard = connect(bob);
+
+    assertThat(namesSentTo(yard)).contains("ferry").doesNotContain("frigate", "ferry-original");
+    assertThat(yard.history().baselines()).isEmpty();
+    assertThatThrownBy(() -> yard.read(view -> view.root("frigate")))
+        .isInstanceOf(AccessDeniedException.class);
+    long ferry = yard.read(view -> view.root("ferry").orElseThrow());
+    keelson("get", ferry, as(bob)).succeeds();
+  }
+
+  @Test
+  void cachedRootsKeepUpWithGrantsAndWithChangesToLargeBuckets() {
+    area("create", "barge").succeeds();
+    Database barge = connect(cluster.options().withArea("barge"));
+    long ferry = firm.read(view -> view.root(FERRY).id());
+    long hull = barge.update(tx -> tx.create(VALUE));
+    String prefix = "hidden".repeat(40);
+    barge.write(tx -> IntStream.range(0, 4000).forEach(i -> tx.setRoot(prefix + i, hull)));
+    Database yard = connect(bob);
+
+    for (int i = 0; i < 100; i++) {
+      String name = "deck " + i % 3 + "x".repeat(i % 2);
+      assertThat(namesSentTo(yard)).noneMatch(one -> one.startsWith(prefix));
+      long target = i % 4 < 2 ? ferry : hull;
+      barge.write(tx -> tx.setRoot(name, target));
+      assertThat(namesSentTo(yard).contains(name)).isEqualTo(target == ferry);
+    }
+    area("grant", "barge", "yard", "read").succeeds();
+
+    assertThat(namesSentTo(yard)).filteredOn(one -> one.startsWith(prefix)).hasSize(4000);
+  }
+
+  private static Set<String> namesSentTo(Database client) {
+    return client.read(view -> ((BaseView) view).allRoots().keySet());
+  }
+
+  @Test
+  void openViewsLoseAWithdrawnArea() {
+    Keelson yard = open(bob);
+    Ref<Ship> ferry = yard.read(view -> view.root(FERRY));
+    try (var past = yard.history().asOf(yard.history().newest());
+        var present = yard.snapshot()) {
+      assertThat(past.get(ferry).name()).isEqualTo(present.get(ferry).name());
+
+      area("grant", "ferry", "yard", "none").succeeds();
+
+      assertThatThrownBy(() -> yard.read(view -> view.get(ferry)))
+          .isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> past.get(ferry)).isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> present.get(ferry)).isInstanceOf(AccessDeniedException.class);
+    }
+  }
+
+  @Test
+  void watchGoesOnForWhatIsGrantedAndTellsOfWhatIsNot() throws InterruptedException {
+    area("create", "catalogue").succeeds();
+    area("grant", "catalogue", "yard", "read").succeeds();
+    Ref<Part> kept = open(bob).update(tx -> tx.create(new Part("kept")));
+    Ref<Part> lost =
+        open(cluster.options().withArea("catalogue")).update(tx -> tx.create(new Part("lost")));
+    BlockingQueue<Change<Part>> changes = new LinkedBlockingQueue<>();
+    BlockingQueue<Matches<Part>> matches = new LinkedBlockingQueue<>();
+    Keelson yard = open(bob);
+    yard.watch(List.of(kept, lost), changes::addAll);
+    yard.follow(_ -> Stream.of(lost), matches::add);
+    assertThat(next(matches).present()).hasSize(1);
+
+    area("grant", "catalogue", "yard", "none").succeeds();
+
+    Change<Part> denial = next(changes);
+    assertThat(denial.ref()).isEqualTo(lost);
+    assertThatThrownBy(denial::value).isInstanceOf(AccessDeniedException.class);
+    assertThatThrownBy(next(matches)::present).isInstanceOf(AccessDeniedException.class);
+    firm.write(tx -> tx.put(lost, new Part("unseen")));
+    firm.write(tx -> tx.put(kept, new Part("changed")));
+    assertThat(next(changes).value()).contains(new Part("changed"));
+
+    area("grant", "catalogue", "yard", "read").succeeds();
+
+    assertThat(next(changes).value()).contains(new Part("unseen"));
+    firm.write(tx -> tx.put(lost, new Part("seen")));
+    assertThat(next(changes).value()).contains(new Part("seen"));
+  }
+
+  private static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+    return Objects.requireNonNull(queue.poll(Clusters.PATIENCE.toSeconds(), TimeUnit.SECONDS));
+  }
+
+  @Test
+  void runningProgramCommitsWithTheKeyThatReplacedItsRevokedOne() throws IOException {
+    Path own = Objects.requireNonNull(bob.credentials());
+    Keelson yard = open(bob);
+    yard.write(tx -> addMember(tx, "before"));
+    String key = Credentials.keyNameOf(Credentials.load(own).certificate());
+    Path another = scratch.resolve("new key");
+    String home = "--folder=" + cluster.folder().path();
+    keelson("credentials", "issue", home, "--name=bob", "--group=yard", "--out", another)
+        .succeeds();
+    for (String file : List.of("cert.pem", "key.pem")) {
+      Files.copy(another.resolve(file), own.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    keelson("credentials", "revoke", key, home, cluster.at()).succeeds();
+
+    assertThat(Waiting.until(Clusters.PATIENCE, () -> reads(yard))).isTrue();
+    yard.write(tx -> addMember(tx, "after"));
+  }
+
+  private static boolean reads(Keelson client) {
+    try {
+      return !client.read(AreasTest::ferry).name().isEmpty();
+    } catch (AccessDeniedException e) {
+      return false;
+    }
   }
 
   @Test

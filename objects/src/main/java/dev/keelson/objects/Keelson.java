@@ -266,7 +266,7 @@ public final class Keelson implements AutoCloseable {
   }
 
   private static <T> Change<T> typed(Ref<T> ref, Watch.Change change) {
-    return new Change<>(ref, change.version(), change.value());
+    return new Change<>(ref, change.version(), change.isDenied() ? null : change.value());
   }
 
   /**

@@ -44,7 +44,10 @@ final class RestrictedLink implements ClientLink {
             && mayRead(changes.hot().stream().mapToLong(Answer.Hot::id)))) {
       link.close(); // A right has just been taken away. Leaving a change out would break I5.
     } else {
-      link.send(new Answer(answer.id(), answer.changes(), shown(answer.reply())));
+      Answer shown = new Answer(answer.id(), answer.changes(), shown(answer.reply()));
+      // A node of an earlier release may send a difference from the whole bucket.
+      boolean hidesRoots = feed.ledger().version().includes(FormatVersion.V0_8);
+      link.send(hidesRoots ? new ShownRoots(rights()).of(shown) : shown);
     }
   }
 
@@ -71,6 +74,8 @@ final class RestrictedLink implements ClientLink {
                   claims.claims().stream().map(this::shownOf).toList(), claims.objects())
               : denial();
       case Reply.Refused refused -> Claim.withoutName(refused);
+      case Reply.Baselines named ->
+          new Reply.Baselines(named.baselines().stream().map(RestrictedLink::shownOf).toList());
       case Reply.Described all -> shownOf(all);
       case Reply.Done _,
           Reply.Welcome _,
@@ -86,7 +91,6 @@ final class RestrictedLink implements ClientLink {
           Reply.Stamp _,
           Reply.Earliest _,
           Reply.Now _,
-          Reply.Baselines _,
           Reply.Mirrored _,
           Reply.Members _,
           Reply.Sites _,
@@ -138,6 +142,11 @@ final class RestrictedLink implements ClientLink {
         ? claim
         : new Reply.ClaimSummary(
             claim.number(), claim.holder(), "", 0, claim.remainingMillis(), claim.brokenBy());
+  }
+
+  private static Reply.Baselines.Entry shownOf(Reply.Baselines.Entry all) {
+    return new Reply.Baselines.Entry(
+        all.serial(), all.name(), all.commit(), "", all.millis(), all.rank(), all.confirmedAt());
   }
 
   private static boolean isOfLog(Version version) {

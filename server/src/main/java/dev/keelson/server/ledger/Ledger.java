@@ -324,16 +324,26 @@ public final class Ledger {
   }
 
   /**
+   * Has a client register again if it did so with a key that has since been revoked. That works
+   * only if it has another by now. Otherwise null.
+   */
+  public Reply.@Nullable Refused checkKeyOf(long client) {
+    return hasRevocations()
+            && clients().keyOf(client) instanceof String key
+            && !key.isEmpty()
+            && isRevoked(key)
+        ? new Reply.Refused(Reply.Reason.UNKNOWN_CLIENT, "This client's key has been revoked")
+        : null;
+  }
+
+  /**
    * Why the certificate of a commit's client no longer allows it, or null. Its gateway has checked
    * that too, but may have been behind.
    */
-  public Reply.@Nullable Refused checkStillAllowed(Command.Commit commit, String name) {
+  public Reply.@Nullable Refused checkStillAllowed(Command.Commit commit) {
     long client = commit.id().client();
-    if (hasRevocations()
-        && clients().keyOf(client) instanceof String key
-        && !key.isEmpty()
-        && isRevoked(key)) {
-      return refusalOfRevoked(name);
+    if (checkKeyOf(client) instanceof Reply.Refused refusal) {
+      return refusal;
     } else if (areas.isEmpty()) {
       return null;
     }

@@ -566,6 +566,8 @@ final class Sequencer {
       return refusal;
     } else if (ledger.locks().stands(request.client(), request.lock())) {
       return leases.confirm(request.client(), request.lock());
+    } else if (ledger.checkKeyOf(request.client()) instanceof Refused refusal) {
+      return refusal;
     } else if (ledger.clients().mayHaveEnded(request.client(), request.lock())) {
       return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
     } else if (LockQuota.checkOwn(ledger.locks(), request) instanceof Refused refusal) {

@@ -39,7 +39,7 @@ final class Validator {
       objection = ledger.clients().outcome(commit.id());
     }
     if (objection == null) {
-      objection = ledger.checkStillAllowed(commit, request.name());
+      objection = ledger.checkStillAllowed(commit);
     }
     if (objection == null) {
       objection = ledger.clients().checkRoomFor(commit.id());

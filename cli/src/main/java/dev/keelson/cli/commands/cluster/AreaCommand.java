@@ -88,6 +88,12 @@ public final class AreaCommand {
           throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
         }
         admin.grant(area, new Areas.Grant(group, right));
+        if (before != null
+            && right != Areas.Right.NONE
+            && right.compareTo(before.rightOf(group)) >= 0
+            && !admin.describe().rehearsal()) {
+          admin.showRootsIn(area);
+        }
         Areas.Right now = admin.describe().scope().areas().named(area).orElseThrow().rightOf(group);
         out().printf("The right of %s to %s is now: %s.%n", group, area, wordFor(now));
         if (now.compareTo(right) > 0) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
@@ -11,6 +12,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
 import java.nio.Buffer;
@@ -128,6 +130,14 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   /** Whether the client of one of the library's views may read this object. */
   public static boolean mayRead(View view, long id) {
     return !(view instanceof BaseView own) || own.cache.rights().mayRead(Ids.page(id));
+  }
+
+  /** A view may still hold pages of an area whose right has been taken away. */
+  final void checkMayRead(long id) {
+    Rights rights = cache.rights();
+    if (!rights.mayRead(Ids.page(id))) {
+      throw new AccessDeniedException(rights.denial(id, Areas.Right.READ).message());
+    }
   }
 
   /** Whether an application's object can have this id. Any other id reads as absent. */
@@ -281,6 +291,14 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
       } else {
         id = findRoot(name);
       }
+      Rights rights = cache.rights();
+      if (rights.isRestricted()
+          && !ReservedRoots.contains(name)
+          && (id == null || !mayRead(this, id))) {
+        // It is not told which roots there are outside, so it cannot call one absent.
+        throw new AccessDeniedException(
+            "The areas of the group %s have no root %s".formatted(rights.group(), name));
+      }
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     } finally {
       viewLock.holder = outer;
@@ -291,10 +309,7 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   public final Map<String, Long> roots() {
     Map<String, Long> roots = allRoots();
     roots.keySet().removeIf(Roots::isHidden);
-    // A group has no use for the library's own records, which it cannot read.
-    roots
-        .entrySet()
-        .removeIf(root -> ReservedRoots.contains(root.getKey()) && !mayRead(this, root.getValue()));
+    roots.values().removeIf(id -> !mayRead(this, id));
     return Collections.unmodifiableMap(roots);
   }
 

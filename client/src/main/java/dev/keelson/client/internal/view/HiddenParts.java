@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * as a change of the whole. Only the watch's running round uses this.
  */
 final class HiddenParts {
-  private final ObjectSet given;
+  final ObjectSet given;
 
   /** By the id of a node or a sum, the objects that it listed when it was last seen. */
   private final Map<Long, List<Long>> children = new HashMap<>();

@@ -128,6 +128,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Makes this the page at hand. */
   public final void turnTo(long id) {
+    checkMayRead(id);
     if (Ids.page(id) == pageId) {
       if (++readsInPage == DENSE_READS) {
         readAhead();

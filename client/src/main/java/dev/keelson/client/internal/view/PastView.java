@@ -72,6 +72,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   @Override
   public void locate(long id, Need need) {
     checkOpen();
+    checkMayRead(id);
     if (!pages.containsKey(Ids.page(id))) {
       load(List.of(Ids.page(id)));
     }

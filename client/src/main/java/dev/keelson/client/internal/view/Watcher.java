@@ -11,14 +11,18 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Rights;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +104,11 @@ final class Watcher {
   private boolean followsAll = true;
 
   private boolean isDenied;
+
+  /** The objects whose last report was a denial. Each is reported once it can be read again. */
+  private final Set<Long> toldDenied = new HashSet<>();
+
+  private Rights rightsChecked = Rights.FULL;
 
   Watcher(
       Session session,
@@ -199,6 +208,7 @@ final class Watcher {
     tracked = false;
     wantedBytes = 0;
     try {
+      reportDenials();
       report(collect(afresh));
       isDenied = false;
     } catch (AccessDeniedException e) {
@@ -212,6 +222,38 @@ final class Watcher {
       giveBack(takenBytes);
       session.runInOrder(endRound);
     }
+  }
+
+  private void reportDenials() {
+    Rights rights = session.cache().rights();
+    if (rights.isRestricted() && !rights.equals(rightsChecked)) {
+      rightsChecked = rights;
+      List<Change> denials = new ArrayList<>();
+      parts.given.forEach(
+          id -> {
+            if (!rights.mayRead(Ids.page(id)) && toldDenied.add(id)) {
+              denials.add(new Change(id, Change.DENIED, null));
+            }
+          });
+      if (!denials.isEmpty()) {
+        tell(denials);
+      }
+    }
+  }
+
+  private ObjectSet readable(ObjectSet all) {
+    Rights rights = cache.rights();
+    if (!rights.isRestricted()) {
+      return all;
+    }
+    return ObjectSet.ofPages(
+        IntStream.range(0, all.pageCount()).mapToLong(all::page).filter(rights::mayRead).toArray(),
+        all::maskOf);
+  }
+
+  private boolean isDue(Place place) {
+    return place.compareTo(reported) > 0
+        || (!toldDenied.isEmpty() && toldDenied.contains(place.id));
   }
 
   private void endRound() {
@@ -257,7 +299,7 @@ final class Watcher {
       List<Place> due =
           versions.entrySet().stream()
               .map(newest -> new Place(newest.getValue(), newest.getKey()))
-              .filter(place -> place.compareTo(reported) > 0)
+              .filter(this::isDue)
               .sorted()
               .toList();
       changes = readOldest(view, due);
@@ -265,7 +307,10 @@ final class Watcher {
       if (left.isEmpty()) {
         reached = Place.endOf(view.snapshot());
       } else {
-        reached = changes.isEmpty() ? reported : due.get(changes.size() - 1);
+        reached =
+            changes.isEmpty()
+                ? reported
+                : Collections.max(List.of(reported, due.get(changes.size() - 1)));
         session.runInOrder(
             () -> LongStream.of(changed).forEach(id -> suspect(Ids.page(id), Ids.bit(id))));
       }
@@ -273,16 +318,19 @@ final class Watcher {
     cache.picture.awaitFileSwitch(fetcher.newDeadline().remainingNanos());
     // Last, so that a round which fails at any step is made up for by the next.
     reported = reached;
+    if (!toldDenied.isEmpty()) {
+      changes.forEach(change -> toldDenied.remove(change.id()));
+    }
     tracked = allTracked && followsAll;
     return changes;
   }
 
   /** Returns what the round must look at: all the objects, if they have other parts now. */
   private ObjectSet trackWithParts(PinnedView view, ObjectSet suspected) {
-    ObjectSet wanted = suspected;
+    ObjectSet wanted = readable(suspected);
     fetcher.track(cache, view.snapshot(), wanted);
     while (findsOtherParts(view, wanted)) {
-      wanted = objects;
+      wanted = readable(objects);
       fetcher.track(cache, view.snapshot(), wanted);
     }
     return wanted;
@@ -375,9 +423,7 @@ final class Watcher {
       for (long rest = wanted.mask(i); rest != 0; rest &= rest - 1) {
         int slot = Long.numberOfTrailingZeros(rest);
         long id = Ids.of(wanted.page(i), slot);
-        if (page == null
-            || !followed
-            || new Place(page.number(slot), parts.wholeOf(id)).compareTo(reported) > 0) {
+        if (page == null || !followed || isDue(new Place(page.number(slot), parts.wholeOf(id)))) {
           candidates.add(id);
         }
         if (page != null
@@ -398,6 +444,10 @@ final class Watcher {
     long newest = changes.getLast().version();
     refiller.awaitPicture(newest, fetcher.newDeadline());
     session.runInOrder(() -> cache.picture.onReported(newest));
+    tell(changes);
+  }
+
+  private void tell(List<Change> changes) {
     try {
       if (!stopped) {
         listener.accept(Collections.unmodifiableList(changes));

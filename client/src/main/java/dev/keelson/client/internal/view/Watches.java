@@ -12,6 +12,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,6 +51,7 @@ public final class Watches implements Session.Participant {
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
   private int watchedObjects;
   private long polledNanos;
+  private Rights rightsSeen = Rights.FULL;
   private boolean gatewayTold = true;
 
   /** The whole set is sent each time, so a burst of new watches shares one message a tick. */
@@ -127,6 +129,13 @@ public final class Watches implements Session.Participant {
 
   @Override
   public void onAnswer() {
+    Rights rights = session.cache().rights();
+    if (rights.isRestricted() && !rights.equals(rightsSeen)) {
+      rightsSeen = rights;
+      gatewayTold &= watchers.isEmpty();
+      watchers.forEach(Watcher::suspectAll);
+      start(watchers, false);
+    }
     PageMasks changed = session.cache().watched.takeChanges();
     if (changed == null) {
       return;

@@ -145,7 +145,12 @@ public final class LogReads {
               call,
               new Reply.Baselines(
                   kept.baselines().stream()
-                      .filter(each -> name.isEmpty() || each.name().equals(name))
+                      // A group gets only one whose name it has been told.
+                      .filter(
+                          each ->
+                              name.isEmpty()
+                                  ? !session.link.principal().isRestricted()
+                                  : each.name().equals(name))
                       .toList()));
       case Request.Pins _ -> sessions.answer(session, call, listPins(kept));
       default ->

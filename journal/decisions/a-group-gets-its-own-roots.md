@@ -1,0 +1,20 @@
+# A group gets only its own roots
+
+**This holds.** It replaces "all groups may read the roots" in [areas](areas.md).
+
+A root's name often names a ship or a customer. Hiding it in the library would hide nothing from a program that reads the bytes, so the gateway takes the entries out of each bucket that it sends to a group (`ShownRoots`). That breaks the rule that a version has one value, in two places.
+
+**Differences.** One from the stored value does not fit the cut one. So a group gets buckets whole, and they are cut only from cluster version 0.8 on, when no node sends such a difference.
+
+**A cached bucket is too short after a grant,** though its version is current. The options were weighed on paper:
+
+| option | price |
+|---|---|
+| Clients drop the roots when their rights change | Clients of 0.7.0 would call a granted root absent. Cache files and site nodes each need the rule too |
+| Distrust the whole cache | That voids the history, and so rebases every editing session |
+| Encrypt each entry with its area's key | No earlier client could read a root |
+| **`area grant` stores those buckets again, unchanged** | Chosen. Every cache follows by the usual rules. It is a commit of its own, so an interrupted grant must be run again, and the command must be 0.8.0's |
+
+**A name that is not there.** A denial must not read as absence, and telling the two apart would let a group try names. So every name outside its list is denied. A program that asks whether a root exists uses `roots()`.
+
+**What remains.** A group sees that some bucket changed, and the library's four fixed roots.
