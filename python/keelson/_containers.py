@@ -1,5 +1,6 @@
 """The codecs of collections, optional values, and values of any type."""
 
+import reprlib
 from collections.abc import Mapping, Set
 from decimal import Decimal
 from functools import partial
@@ -16,6 +17,7 @@ from ._codec import (
     unreadable,
     unwritable,
 )
+from ._errors import WrongTypeError
 from ._handles import Handle, Ref
 from ._scalars import SCALARS, HandleCodec
 from ._values import EMPTY_NUMBER, Document, FrozenDict, StoredSet, UnstatedArray
@@ -47,6 +49,10 @@ def _elements(stored: Json) -> tuple[str | None, list[Json]]:
     if type(elements) is not list:
         raise unreadable("a collection", stored)
     return mark, elements
+
+
+def _two_keys() -> WrongTypeError:
+    return WrongTypeError("two keys of the map read as one. Declare a type that tells them apart")
 
 
 class OptionalCodec(Codec):
@@ -92,10 +98,30 @@ class SetCodec(Codec):
 
     def decode(self, stored: Json, reading: Reading) -> Any:
         mark, elements = _elements(stored)
-        values = {self._element.decode(each, reading) for each in elements}
+        decoded = [self._element.decode(each, reading) for each in elements]
+        values = set(decoded)
+        if len(values) != len(elements):
+            self._check_only_repeats(decoded, elements)
         if mark != "$set" or len(values) != len(elements):
             reading.losses.append("a set hides the order or the repeats of an array")
         return frozenset(values) if self._is_frozen else values
+
+    def _check_only_repeats(self, decoded: list[Any], stored: list[Json]) -> None:
+        """A set may show the same element once. It must hide no other that it takes for equal."""
+        shown: dict[Any, tuple[Any, Json]] = {}
+        for value, element in zip(decoded, stored, strict=True):
+            first, first_element = shown.setdefault(value, (value, element))
+            if first_element != element and not self._are_written_alike(first, value):
+                raise WrongTypeError(
+                    f"the set would hide {reprlib.repr(element)}, which it takes for another"
+                    " element. Declare a list, or a type that tells them apart"
+                )
+
+    def _are_written_alike(self, one: Any, other: Any) -> bool:
+        try:
+            return bool(self._element.encode(one) == self._element.encode(other))
+        except (TypeError, WrongTypeError):
+            return False  # It was read in part, so the difference lies in what it lacks.
 
     def encode(self, value: Any) -> Json:
         if not isinstance(value, Set):
@@ -114,12 +140,15 @@ class TextMapCodec(Codec):
         if marked(stored)[0] in ("$set", "$array"):
             return _DictOfPairs(PairsCodec(self._key, self._value).decode(stored, reading))
         is_text, plain = self._key.plain is str, self._value.plain
-        return {
+        values = {
             key.removeprefix("$") if is_text else self._key.decode(unescape(key), reading): value
             if type(value) is plain
             else self._value.decode(value, reading)
             for key, value in fields_of(stored, "a map").items()
         }
+        if len(values) != len(stored):
+            raise _two_keys()
+        return values
 
     def encode(self, value: Any) -> Json:
         if not isinstance(value, Mapping):
@@ -145,8 +174,10 @@ class PairsCodec(Codec):
                 raise unreadable("a key and a value", pair)
             key = self._key.decode(pair[0], reading)
             values[key] = self._value.decode(pair[1], reading)
-        if mark != "$set" or len(values) != len(pairs):
-            reading.losses.append("a dict hides the order or the repeats of an array")
+        if len(values) != len(pairs):
+            raise _two_keys()
+        if mark != "$set":
+            reading.losses.append("a dict hides the order of an array")
         return values
 
     def encode(self, value: Any) -> Json:

@@ -212,7 +212,8 @@ class Table(Handle, Generic[T]):
         If `__post_init__` changes one of its keys, that key is stored. If it also changes other
         stored fields, this raises `WrongTypeError`.
         """
-        tx._add_member(self, Ref(self.target, checked(member, Ref).id))
+        with tx._writing:
+            tx._add_member(self, Ref(self.target, checked(member, Ref).id))
 
     def remove(self, tx: Transaction, member: Ref[T]) -> None:
         """Takes a member out. The object itself stays."""

@@ -104,6 +104,8 @@ class RecordCodec(Codec):
 
     def decode(self, stored: Json, reading: Reading) -> Any:
         stored = fields_of(stored, self.name)
+        if _TYPE in stored and stored[_TYPE] != self.name and _TYPE not in self._fields:
+            raise WrongTypeError(f"its type is {stored[_TYPE]!s:.80}, not {self.name}")
         losses = reading.losses
         earlier_losses = len(losses)
         values = {}

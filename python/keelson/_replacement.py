@@ -50,6 +50,8 @@ class Original(Reading):
         """The same for a value that was read earlier, and the one that was made from it."""
         if isinstance(before, Fields) and isinstance(after, Fields):
             check_unknown_fields(after, before, lambda: self.origin)
+            for key in before.codec.keys:
+                _pass_on_unchanged(after[key], before[key])
             keep_nested_blanks(before)
             keep_nested_blanks(after)
             for key in (before.keys() & before.codec.keys) - self._whole.keys():
@@ -118,11 +120,31 @@ class Original(Reading):
         return all(id(each.record) in self._sources for each in records(value))
 
 
-def _copies(kept: Json, given: Json) -> Iterator[tuple[Fields, Fields]]:
-    """The records that a constructor kept, each with the one that it was given in that place.
+def _pass_on_unchanged(new: Json, old: Json) -> None:
+    """Has the copies of a field's records, as from `deepcopy`, count as those very records."""
+    if content(new) == content(old):
+        _pass_on(new, old)
+        return
+    originals = {id(record.record) for record in records(old)}
+    passed_on = {id(record.record) for record in records(new)}
+    by_content: dict[Hashable, list[Fields]] = defaultdict(list)
+    for record in reversed(records(old)):
+        by_content[record.codec, content(record)].append(record)
+    for record in records(new):
+        equal = by_content[record.codec, content(record)]
+        while equal and id(record.record) not in originals:
+            if id((original := equal.pop()).record) not in passed_on:
+                _pass_on(record, original)
+                passed_on.update(id(each.record) for each in records(original))
 
-    It serves only to compare the two with what is stored. What is written does not depend on it.
-    """
+
+def _pass_on(new: Json, old: Json) -> None:
+    for copy, original in _copies(new, old):
+        copy.record, copy.rest = original.record, original.rest
+
+
+def _copies(kept: Json, given: Json) -> Iterator[tuple[Fields, Fields]]:
+    """The records of a copy of a value, each with the one that the value has in that place."""
     if isinstance(kept, Fields) and isinstance(given, Fields) and kept.codec is given.codec:
         yield kept, given
     for copies, originals in _grouped(_by_place(kept), _by_place(given)).values():

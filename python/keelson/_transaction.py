@@ -1,6 +1,7 @@
 """What a body reads and writes through."""
 
 import itertools
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeVar, cast
@@ -8,11 +9,12 @@ from typing import Any, NoReturn, TypeVar, cast
 from ._absences import keep_nested_blanks, left_unstored
 from ._aliases import shared_fields
 from ._binding import codec_of, objects_of
-from ._codec import Json, Reading
+from ._codec import Json, Reading, unescape
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, StaleValueError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
 from ._misfits import FORCED_MEND, MEND, Misfit, changed_by_class
+from ._records import content
 from ._replacement import Original
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
@@ -166,6 +168,13 @@ def _as_new(target: type[T], value: T) -> tuple[str, Json]:
 class Transaction(View):
     """A view that can also write. It sees its own writes. Others see all of them or none."""
 
+    def __init__(self, run: Run, copies: Copies, queried: set[object]) -> None:
+        super().__init__(run, copies, queried)
+        self._writing = threading.RLock()
+        """Makes one step of a write's checks and its calls, among the threads of a body."""
+        self._writes: Counter[int] = Counter()
+        """How often each object's value has been replaced."""
+
     def create(self, value: T, near: Handle | None = None) -> Ref[T]:
         """Stores a new object, on the page of `near` if there is room."""
         return self._create(type(value), value, near, None)
@@ -195,18 +204,23 @@ class Transaction(View):
         `put(ref, value, to)` is for a value that was read earlier. It writes only the fields in
         which `to` differs from it, and raises `StaleValueError` if one of those has changed since.
         """
-        if to is not _NOT_GIVEN:
-            if force:
-                raise ValueError("A put takes `to` or `force`, and not both")
-            self._put_fields(ref, value, to)
-            return
-        name, fields = objects_of(checked(ref, Ref).target).write_object(value)
+        if to is not _NOT_GIVEN and force:
+            raise ValueError("A put takes `to` or `force`, and not both")
+        with self._writing:
+            if to is _NOT_GIVEN:
+                self._put_whole(checked(ref, Ref), value, force)
+            else:
+                self._put_fields(checked(ref, Ref), value, to)
+            self._writes[ref.id] += 1
+
+    def _put_whole(self, ref: Ref[T], value: T, force: bool) -> None:
+        name, fields = objects_of(ref.target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
         self._made[ref.id] = {ref.target: left_unstored(fields)}
 
     def _put_fields(self, ref: Ref[T], value: T, to: T) -> None:
-        objects = objects_of(checked(ref, Ref).target)
+        objects = objects_of(ref.target)
         (kind, before), (name, after) = objects.write_object(value), objects.write_object(to)
         if kind != name:
             raise WrongTypeError(f"Cannot change object {ref.id}: a {kind} cannot become a {name}")
@@ -215,17 +229,32 @@ class Transaction(View):
         as_read = self._as_read(ref, after, before)
         self._call("put", object=ref.id, type=name, value=after, asRead=as_read, **{"from": before})
         try:
-            self._as_read(ref, None)  # The class may refuse this combination of fields.
+            self._check_combination(ref)
         except Exception:
             self._call("put", object=ref.id, type=name, value=stored["value"], force=True)
             raise
 
+    def _check_combination(self, ref: Ref[Any]) -> None:
+        """Refuses fields of two writers that the class does not take together, or changes."""
+        stored = self._copy_of(ref).stored
+        name, fields = stored["type"], stored["value"]
+        as_read = Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {})).as_read()
+        try:
+            self._call("put", object=ref.id, type=name, value=fields, asRead=as_read)
+        except WrongTypeError as error:
+            raise WrongTypeError(
+                f"Cannot change object {ref.id}: its class changes the combination of your fields"
+                " and the stored ones. Read it again, and repeat your change"
+            ) from error
+
     def _check_not_changed_in_place(self, ref: Ref[T], value: T, to: T) -> None:
-        shared = shared_fields(value, to)
-        present = self._get_to_replace(ref) if shared else value
-        if type(present) is not type(value):
+        if not (shared := shared_fields(value, to)):
+            return
+        encode = objects_of(ref.target).encode_object
+        (kind, before), (name, present) = encode(value), encode(self._get_to_replace(ref))
+        if kind != name:
             return  # The put refuses that.
-        changed = [name for name in shared if getattr(present, name) != getattr(value, name)]
+        changed = [unescape(k) for k in shared if content(present.get(k)) != content(before[k])]
         if changed:
             raise StaleValueError(
                 f"Cannot change object {ref.id}: the old and the new value share {changed}, "
@@ -235,15 +264,28 @@ class Transaction(View):
             )
 
     def modify(self, ref: Ref[T], change: Callable[[T], T], *, force: bool = False) -> T:
-        """Replaces an object's value by a function of it, and returns the new value. See `put`."""
-        value = change(self._get_to_replace(ref))
-        self.put(ref, value, force=force)
+        """Replaces an object's value by a function of it, and returns the new value. See `put`.
+
+        Raises `RuntimeError` if the function itself, or another thread of this transaction, writes
+        the object meanwhile.
+        """
+        with self._writing:
+            old, writes = self._get_to_replace(ref), self._writes[ref.id]
+        value = change(old)  # Without the lock, since it may wait for threads that write.
+        with self._writing:
+            if self._writes[ref.id] != writes:
+                raise RuntimeError(
+                    f"This transaction wrote object {ref.id} while a modify of it ran, whose value"
+                    " would replace that. Leave the object to one thread, and one call at a time."
+                )
+            self.put(ref, value, force=force)
         return value
 
     def delete(self, ref: Ref[Any], *, force: bool = False) -> None:
         """Deletes an object, under the same rule as `put`. References to it stay."""
-        as_read = None if force else self._as_read(ref, None)
-        self._call("delete", object=checked(ref, Ref).id, asRead=as_read, force=force)
+        with self._writing:
+            as_read = None if force else self._as_read(ref, None)
+            self._call("delete", object=checked(ref, Ref).id, asRead=as_read, force=force)
 
     def create_index(self, key: type[K], target: type[T]) -> Index[K, T]:
         """Makes an empty index. Java sees `int` keys as `Long`, and `float` keys as `Double`."""

@@ -2,6 +2,7 @@
 
 import copy
 import decimal
+import enum
 import unittest
 from dataclasses import InitVar, dataclass, field, make_dataclass, replace
 from datetime import datetime, timedelta, timezone
@@ -9,7 +10,7 @@ from functools import cached_property
 from typing import Any
 from uuid import UUID, uuid4
 
-from keelson import Document, OffsetDateTime, Ref, StoredSet
+from keelson import Document, OffsetDateTime, Ref, StoredSet, UnknownFields, WrongTypeError
 
 from .cluster import connection
 
@@ -113,6 +114,49 @@ class ClassTest(unittest.TestCase):
                 ref = self.store(make_dataclass("Valve", [("part", hint)]), part=stored)
                 self.assertNotIn("grade", repr(self.modify(ref)))
                 self.assertIn("'grade': 'A'", repr(self.modify(ref, part=rebuilt)))
+
+    def test_a_plain_class_does_not_read_another_subtype(self):
+        rest = ("rest", UnknownFields, field(default_factory=UnknownFields))
+        for fields in ([("size", int)], [("size", int), rest]):
+            duct = make_dataclass("Duct", [("section", make_dataclass("Round", fields))])
+            own, other = (
+                self.store(duct, section={"@type": name, "size": 9}) for name in ("Round", "Square")
+            )
+            self.assertEqual(self.get(own).section.size, 9)
+            self.assertRaisesRegex(WrongTypeError, "Square, not Round", self.get, other)
+
+    def test_a_set_or_dict_that_would_hide_an_entry_is_not_read(self):
+        bolt = make_dataclass("Bolt", [("count", int, field(compare=False))], frozen=True)
+        metal = enum.Enum("Metal", {"IRON": 1, "STEEL": 1})
+        times = [f"2027-01-10T10:00:00.000001{nanos}Z" for nanos in (100, 300)]
+        for hint, stored in (
+            (frozenset[bolt], StoredSet([{"count": 1}, {"count": 2}])),
+            (set[datetime], StoredSet(times)),
+            (set[datetime], times),
+            (dict[datetime, int], StoredSet([(time, 1) for time in times])),
+            (dict[metal, int], {"IRON": 1, "STEEL": 2}),
+        ):
+            with self.subTest(hint):
+                ref = self.store(make_dataclass("Kit", [("parts", hint)]), parts=stored)
+                self.assertRaisesRegex(WrongTypeError, "tells them apart", self.get, ref)
+        repeats = self.store(make_dataclass("Kit", [("parts", set[int])]), parts=[1, 1])
+        self.assertEqual(self.get(repeats).parts, {1})
+
+    def test_a_document_keeps_the_sets_and_lists_inside_elements(self):
+        def put(stored, value):
+            ref = self.db.update(lambda tx: tx.create(Document("Pipe", {"parts": stored})))
+            self.db.write(lambda tx: tx.put(ref, Document("Pipe", {"parts": value})))
+
+        one = StoredSet([1])
+        for stored, swapped in (
+            ([{"holes": one}], [{}, {"holes": [1]}]),
+            ([[[1]]], [[one]]),
+            (StoredSet([(1, one)]), StoredSet([(2, [1])])),
+        ):
+            with self.subTest(stored):
+                self.assertRaisesRegex(WrongTypeError, "would become", put, stored, swapped)
+        put([one, [1]], [[1], one])
+        put([{"@type": "Flange", "holes": one}], [{"@type": "Plate", "holes": [1]}])
 
     def test_a_new_record_keeps_the_value_that_its_factory_gives(self):
         @dataclass

@@ -1,9 +1,10 @@
+import copy
 import unittest
 from dataclasses import dataclass, field, make_dataclass, replace
 from uuid import UUID, uuid4
 
 import keelson
-from keelson import Ref
+from keelson import Document, Ref, StoredSet
 
 from .cluster import connection
 
@@ -19,6 +20,29 @@ class Span:
 
 
 NamedSpan = make_dataclass("Span", [("start", int), ("end", int), ("name", str, "")], frozen=True)
+
+
+@dataclass(frozen=True)
+class Tee:
+    bore: int
+    branch: int
+
+    def __post_init__(self):
+        object.__setattr__(self, "branch", min(self.branch, self.bore))
+
+
+@dataclass(frozen=True)
+class Flange:
+    bore: int
+    wall: float = 4.0
+
+
+@dataclass
+class Spool:
+    name: str
+    inlet: Flange
+    spares: list[Flange]
+    blinds: frozenset[Flange]
 
 
 class PutFromToTest(unittest.TestCase):
@@ -103,3 +127,58 @@ class PutFromToTest(unittest.TestCase):
             new = replace(old, extra=given)
             self.db.write(lambda tx, ref=ref, old=old, new=new: tx.put(ref, old, new))
             self.assertEqual(self.value(ref), newer(2, 9, given))
+
+    def test_a_combination_that_the_class_would_change_is_refused(self):
+        old = Tee(100, 50)
+        ref = self.db.update(lambda tx: tx.create(old))
+
+        def body(tx):
+            tx.put(ref, old, Tee(60, 50))
+            with self.assertRaisesRegex(keelson.WrongTypeError, "combination"):
+                tx.put(ref, old, Tee(100, 80))
+
+        self.db.write(body)
+        self.assertEqual(self.value(Ref(Document, ref.id)).fields, {"bore": 60, "branch": 50})
+
+    def test_the_records_of_a_deep_copy_stay_as_they_are_stored(self):
+        absent, stored = {"bore": 5}, {"bore": 5, "wall": 4.0}
+        fields = {
+            "name": "main",
+            "inlet": absent,
+            "spares": (stored, absent),
+            "blinds": StoredSet([absent]),
+        }
+        document = self.db.update(lambda tx: tx.create(Document("Spool", fields)))
+        ref = Ref(Spool, document.id)
+        old = self.value(ref)
+        self.db.write(lambda tx: tx.modify(document, lambda it: it.replace(inlet={"bore": 6})))
+
+        new = copy.deepcopy(old)
+        new.name = "riser"
+        new.spares.append(Flange(5))
+        self.db.write(lambda tx: tx.put(ref, old, new))
+        changes = {"name": "riser", "inlet": {"bore": 6}, "spares": (stored, absent, stored)}
+        self.assertEqual(self.value(document).fields, fields | changes)
+
+    def test_a_document_is_stale_only_in_what_it_changes_or_may_have_changed_in_place(self):
+        mine = Document("Pipe", {"name": "main", "inlet": {"bore": 5}, "tags": ["a"], "length": 1})
+        ref = self.db.update(lambda tx: tx.create(mine))
+        read = self.value(ref)
+        self.db.write(lambda tx: tx.modify(ref, lambda it: it.replace(length=2)))
+        for old in (read, mine):
+            self.db.write(lambda tx, old=old: tx.put(ref, old, old.replace(name="riser")))
+            self.assertEqual(self.value(ref), read.replace(name="riser", length=2))
+            self.db.write(lambda tx: tx.modify(ref, lambda it: it.replace(name="main")))
+
+        mine.fields["tags"].append("b")
+        with self.assertRaises(keelson.StaleValueError) as refusal:
+            self.db.write(lambda tx: tx.put(ref, mine, mine.replace(name="riser")))
+        self.assertEqual(refusal.exception.fields, ["tags"])
+
+    def test_a_change_in_place_is_seen_even_if_equality_ignores_it(self):
+        note = make_dataclass("Note", [("text", str, field(compare=False))])
+        old = make_dataclass("Noted", [("name", str), ("note", note)])("main", note("a"))
+        ref = self.db.update(lambda tx: tx.create(old))
+        old.note.text = "b"
+        with self.assertRaises(keelson.StaleValueError):
+            self.db.write(lambda tx: tx.put(ref, old, replace(old, name="riser")))

@@ -205,6 +205,20 @@ class TableKeysTest(unittest.TestCase):
             self.db.write(join)
         self.assertEqual(self.db.read(lambda view: len(list(view.query(table.all())))), 3)
 
+    def test_a_table_goes_by_the_type_of_the_member_whatever_the_handle_is_for(self):
+        tray = make_dataclass("Tray", [("width", int)])
+        table = self.db.update(lambda tx: tx.create_table(Drawing))
+        untyped, stranger = Table(Document, table.id), Document("Tray", {"width": 1})
+        for join in (
+            lambda tx: tx.create_all(tray, [tray(1)], table),
+            lambda tx: tx.create_all(Document, [stranger], table),
+            lambda tx: untyped.create(tx, stranger),
+            lambda tx: untyped.add(tx, tx.create(stranger)),
+        ):
+            self.assertRaisesRegex(WrongTypeError, "Drawing.*Tray", self.db.write, join)
+        self.db.write(lambda tx: tx.create_all(tray, [tray(1)], Table(Drawing | tray, table.id)))
+        self.assertEqual(self.db.read(lambda view: len(list(view.query(table.all())))), 1)
+
     def test_adding_a_member_again_changes_nothing(self):
         table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
         ref = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))

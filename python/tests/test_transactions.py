@@ -44,6 +44,22 @@ class TransactionTest(unittest.TestCase):
     def value(self):
         return self.other.read(lambda view: view.get(self.ref).value)
 
+    def test_a_modify_does_not_replace_what_its_transaction_wrote_meanwhile(self):
+        ref = self.db.update(lambda tx: tx.create(Count(0)))
+
+        def body(tx):
+            with ThreadPoolExecutor(1) as pool:
+                for meanwhile in (
+                    lambda: pool.submit(add, tx, ref, 1).result(),
+                    lambda: pool.submit(tx.put, ref, Count(10)).result(),
+                    lambda: add(tx, ref, 100),
+                ):
+                    with self.assertRaisesRegex(RuntimeError, "while a modify"):
+                        tx.modify(ref, lambda old, write=meanwhile: (write(), old)[1])
+
+        self.db.write(body)
+        self.assertEqual(self.db.read(lambda view: view.get(ref)), Count(110))
+
     def test_a_recent_view_has_own_commits_and_others_once_they_are_as_old_as_its_age(self):
         count = self.db.update(lambda tx: tx.create(Count(0)))
 

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
-import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import java.util.List;
 import java.util.Map;
@@ -88,12 +87,9 @@ record ProgramCall(long id, String op, JsonNode arguments) {
     return new DocumentTable(number("table"));
   }
 
-  /** The table, which must take the call's records, if it names any. */
-  DocumentTable tableToJoin(ObjectView view) {
-    if (!records().isEmpty()) {
-      table().checkTakes(view, records());
-    }
-    return table();
+  /** The table, for new members that may be any of the call's records. */
+  DocumentTable tableToJoin() {
+    return table().ofSubtypes(records());
   }
 
   List<String> records() {

@@ -39,7 +39,7 @@ final class Writes {
   private static long create(ObjectTransaction tx, ProgramCall call, Document value) {
     Handle near = call.has("near") ? call.ref("near") : null;
     return call.has("table")
-        ? call.tableToJoin(tx).createMember(tx, value, near).id()
+        ? call.tableToJoin().createMember(tx, value, near).id()
         : Documents.create(tx, value, near).id();
   }
 
@@ -75,7 +75,7 @@ final class Writes {
       case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));
       case "indexRemove" -> ReadCalls.index(tx, call).remove(tx, call.value("key"));
       case "indexDelete" -> ReadCalls.index(tx, call).delete(tx);
-      case "tableAdd" -> call.tableToJoin(tx).add(tx, call.ref("member"));
+      case "tableAdd" -> call.tableToJoin().add(tx, call.ref("member"));
       case "tableRemove" -> call.table().remove(tx, call.ref("member"));
       case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));
       case "setRemove" -> Documents.set(call.number("set")).remove(tx, call.ref("member"));

@@ -142,13 +142,17 @@ public final class DocumentTable {
   /** The index that queries must use, if the paths alone are not to choose it. */
   private final @Nullable IndexSpec declared;
 
+  /** The subtypes that the program declares its members as, if it has said so. */
+  private final List<String> family;
+
   /** The table with this id. Its type is checked when it is used. */
   public DocumentTable(long id) {
-    this(id, null);
+    this(id, null, List.of());
   }
 
-  private DocumentTable(long id, @Nullable IndexSpec declared) {
+  private DocumentTable(long id, @Nullable IndexSpec declared, List<String> family) {
     this.declared = declared;
+    this.family = family;
     this.id = Documents.ref(id).id();
     table = new Table<>(Documents.ANY, id);
   }
@@ -160,7 +164,15 @@ public final class DocumentTable {
 
   /** The same table, for queries that only an index with these fields and types may answer. */
   public DocumentTable using(Declaration index) {
-    return new DocumentTable(id, index.spec());
+    return new DocumentTable(id, index.spec(), family);
+  }
+
+  /**
+   * The same table, for a program whose members are the subtypes with these stored names. If the
+   * table is for one of them, it takes them all, as it does those of a sealed interface.
+   */
+  public DocumentTable ofSubtypes(List<String> records) {
+    return new DocumentTable(id, declared, List.copyOf(records));
   }
 
   /** Like {@link ObjectTransaction#createTable}. It returns the id. */
@@ -237,11 +249,9 @@ public final class DocumentTable {
 
   /** Like {@link Table#create}, near another object if one is given. */
   public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
-    definition(tx);
-    return Documents.create(
-        tx,
-        Marks.with(Documents.encode(value), id),
-        near == null ? AreaChoice.anywhereBeside(id) : near.id());
+    byte[] stored = Marks.with(Documents.encode(value), id);
+    checkTakesMember(definition(tx), value.type());
+    return Documents.create(tx, stored, near == null ? AreaChoice.anywhereBeside(id) : near.id());
   }
 
   /** See {@link Table#add}. */
@@ -255,8 +265,22 @@ public final class DocumentTable {
   }
 
   private void move(ObjectTransaction tx, Ref<Document> object, long to) {
-    definition(tx);
-    table.move(tx, object, to, stored -> Documents.isRecord(TypedForms.storedType(stored)));
+    TableDefinition definition = definition(tx);
+    table.move(
+        tx,
+        object,
+        to,
+        stored -> {
+          String type = TypedForms.storedType(stored);
+          if (to != 0 && Documents.isRecord(type)) {
+            checkTakesMember(definition, type);
+          }
+          return Documents.isRecord(type);
+        });
+  }
+
+  private void checkTakesMember(TableDefinition definition, String type) {
+    table.checkTakes(definition, family.contains(type) ? family : List.of(type));
   }
 
   /** See {@link Table#all}. */

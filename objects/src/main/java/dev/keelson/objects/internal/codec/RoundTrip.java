@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.ArrayKind;
 import java.math.BigInteger;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,21 +31,67 @@ public final class RoundTrip {
         return "it has the field %.200s, which this value would omit".formatted(field.getKey());
       }
     }
-    String change = changeOfKind(stored.fields(), next.fields());
+    String change = new Shape().add(stored.fields()).changeIn(next.fields(), false);
     return change == null ? null : stored.type() + change;
   }
 
-  private static @Nullable String changeOfKind(JsonNode stored, JsonNode next) {
-    if (next.isArray() && ArrayKind.of(stored) != ArrayKind.UNSTATED) {
-      return ArrayKind.of(stored) == ArrayKind.of(next) ? null : change(stored, next);
-    } else if (stored.path(SealedBinding.TYPE_FIELD).equals(next.path(SealedBinding.TYPE_FIELD))) {
+  /**
+   * The kinds of the arrays in one place of a value, and below it. Elements can move, so all those
+   * of an array have one place, as they have one declared type.
+   */
+  private static final class Shape {
+    private record Field(JsonNode type, String name) {}
+
+    private final Map<ArrayKind, JsonNode> arrays = new EnumMap<>(ArrayKind.class);
+    private final Map<Field, Shape> fields = new HashMap<>();
+    private @Nullable Shape elements;
+
+    Shape add(JsonNode stored) {
+      if (stored.isArray()) {
+        arrays.putIfAbsent(ArrayKind.of(stored), stored);
+        elements = elements == null ? new Shape() : elements;
+        for (JsonNode element : stored) {
+          elements.add(element);
+        }
+      }
       for (var field : stored.properties()) {
-        if (changeOfKind(field.getValue(), next.path(field.getKey())) instanceof String change) {
+        if (field.getValue().isContainerNode()) {
+          fields
+              .computeIfAbsent(fieldOf(stored, field.getKey()), absent -> new Shape())
+              .add(field.getValue());
+        }
+      }
+      return this;
+    }
+
+    /** The path to an array of another kind, followed by what changes. */
+    @Nullable String changeIn(JsonNode next, boolean isInElement) {
+      if (next.isArray() && elements != null) {
+        ArrayKind kind = ArrayKind.of(next);
+        // An element may come from an old object, with its unstated arrays.
+        boolean mayBeAny =
+            arrays.containsKey(ArrayKind.UNSTATED) || (isInElement && kind == ArrayKind.UNSTATED);
+        if (!mayBeAny && !arrays.containsKey(kind)) {
+          return change(arrays.values().iterator().next(), next);
+        }
+        for (int i = 0; i < next.size(); i++) {
+          if (elements.changeIn(next.path(i), true) instanceof String change) {
+            return "[" + i + "]" + change;
+          }
+        }
+      }
+      for (var field : next.properties()) {
+        if (fields.get(fieldOf(next, field.getKey())) instanceof Shape shape
+            && shape.changeIn(field.getValue(), isInElement) instanceof String change) {
           return "." + field.getKey() + change;
         }
       }
+      return null;
     }
-    return null;
+
+    private static Field fieldOf(JsonNode record, String name) {
+      return new Field(record.path(SealedBinding.TYPE_FIELD), name);
+    }
   }
 
   private static String change(JsonNode stored, JsonNode next) {
