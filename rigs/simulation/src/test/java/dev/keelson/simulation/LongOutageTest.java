@@ -232,6 +232,21 @@ class LongOutageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The others give up the last cut once the first mirror has all that it has room for",
+      withExceptions = AssertionError.class)
+  void aTakeOverKeepsTheHistoryThatOnlyTheFirstMirrorHadNoRoomFor() {
+    sufferOutage("-,-,-");
+    Machine first = sites.second().getFirst();
+    first.setHistoryCapacity(4 << 10);
+    getsNoHistory = node -> isFar(node) && !node.equals(first);
+    sites.mendLink();
+    world.run(60 * SECONDS);
+
+    assertWholePast(takeOverAndEmptyThoseLeftOut().candidate().held().commit());
+  }
+
+  @Test
   void aNewSiteIsNotReadyUntilItHasTheHistory() {
     changeParts("during");
     world.run(3 * SECONDS);

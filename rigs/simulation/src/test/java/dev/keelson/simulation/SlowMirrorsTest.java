@@ -3,7 +3,9 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
@@ -97,6 +99,19 @@ class SlowMirrorsTest {
     restart(yard);
 
     assertTakesOverWith(confirmed);
+  }
+
+  @Test
+  void aSwitchOverToMirrorsThatCouldNotServeYetIsRefused() {
+    sites.second().forEach(mirror -> mirror.delayCheckpoints(1000 * SECONDS));
+    rewritePart(STAGED_BYTES * 3 / 8);
+    world.run(5 * SECONDS);
+
+    assertThatExceptionOfType(KeelsonException.class)
+        .isThrownBy(sites::switchOver)
+        .withMessageContaining("Nothing was changed");
+
+    ann.increment(counter);
   }
 
   @Test

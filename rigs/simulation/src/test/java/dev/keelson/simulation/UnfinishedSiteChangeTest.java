@@ -12,6 +12,7 @@ import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,5 +76,51 @@ class UnfinishedSiteChangeTest {
     ann.increment(counter);
     assertThat(ann.read(counter)).isEqualTo(2);
     assertThat(candidate.status().waiting().getFirst()).contains("take-over that is unfinished");
+  }
+
+  /** A small commit's writes ride in the log, and a large one's are staged. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void noCommitRestsOnAShardThatOnlyOneNodeHasAfterATakeOver(int bytes) {
+    Machine ahead = sites.second().getFirst();
+    List<Machine> behind = sites.second().subList(1, 3);
+    behind.forEach(mirror -> mirror.program().freeze());
+    boolean[] passesValues = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return passesValues[0]
+                || !(message instanceof PeerMessage.ReadResult)
+                || from == to
+                || !behind.contains(cluster.machine(to));
+          }
+        });
+    long last = ann.call(db -> db.write(tx -> tx.overwrite(counter, new byte[100_000])));
+    world.run(2 * SECONDS);
+    yard.forEach(Machine::crash);
+    behind.forEach(mirror -> mirror.program().thaw());
+    assertThat(sites.takeOver())
+        .isInstanceOfSatisfying(
+            TakeOverPlan.Ready.class,
+            plan -> assertThat(plan.candidate().held().commit()).isEqualTo(last));
+    User bob = scene.connect(ahead, _ -> TwoSites.optionsFor(List.of(ahead)));
+    boolean[] isAcknowledged = {false};
+    var _ =
+        bob.start(
+            db -> {
+              db.write(tx -> tx.overwrite(counter, Arrays.copyOf(new byte[] {7}, bytes)));
+              isAcknowledged[0] = true;
+              return 0;
+            });
+
+    world.run(10 * SECONDS);
+    assertThat(isAcknowledged[0]).isFalse();
+    passesValues[0] = true;
+    scene.await("the commit", () -> isAcknowledged[0]);
+
+    ahead.replaceDisk(new Disk());
+    ahead.start();
+    assertThat(scene.connect(behind.getFirst()).read(counter)).isEqualTo(7);
   }
 }

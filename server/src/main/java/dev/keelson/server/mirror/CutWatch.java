@@ -12,6 +12,7 @@ import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Cut;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /** The main site's knowledge of the cut. The leader works it out, and tells the other nodes. */
@@ -27,6 +28,11 @@ final class CutWatch {
   private final SiteProgress site;
   private final Period period = new Period(MirrorLimits.LEADER_REPORT_MICROS);
   private Cut cut = NONE;
+
+  /** The recent cuts that most mirrors have yet to apply, oldest first, and the last before. */
+  private final ArrayDeque<Cut> unapplied = new ArrayDeque<>();
+
+  private Cut applied = NONE;
 
   /** When the cut was last announced. */
   private long cutMicros;
@@ -51,6 +57,8 @@ final class CutWatch {
   /** There is no second site. */
   void forget() {
     cut = NONE;
+    applied = NONE;
+    unapplied.clear();
     sinceMillis = -1;
   }
 
@@ -67,9 +75,33 @@ final class CutWatch {
       feed.members().stream()
           .filter(node -> node != context.node())
           .forEach(node -> context.send(node, next));
-      context.send(context.node(), new PeerMessage.CutForSequencer(next));
       onCut(context.node(), next);
     }
+    tellSequencer();
+  }
+
+  /** A switch-over goes by what is applied, since mirrors with a backlog could not serve. */
+  private void tellSequencer() {
+    if (cut.isReady() && !cut.equals(unapplied.peekLast())) {
+      unapplied.add(cut);
+    }
+    while (unapplied.peek() instanceof Cut first) {
+      if (site.haveMostApplied(feed.ledger().topology().mirrorShards(), first.index())) {
+        applied = first;
+      } else if (1000 * (cut.logMillis() - first.logMillis()) < MirrorLimits.SWITCH_MICROS) {
+        break;
+      }
+      unapplied.removeFirst();
+    }
+    context.send(
+        context.node(),
+        new PeerMessage.CutForSequencer(
+            new Cut(
+                feed.identity(),
+                applied.index(),
+                applied.commit(),
+                applied.logMillis(),
+                applied.isReady() && cut.isReady())));
   }
 
   Reply describe() {

@@ -87,7 +87,7 @@ final class RollbackWatch {
       hasServed =
           raft.era() > ledger.era()
               || context.now() >= patienceEndMicros
-              || site.hearsMostOf(ledger.topology().mirrorShards());
+              || site.haveMostApplied(ledger.topology().mirrorShards(), 0);
     }
     return hasServed;
   }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What each node of the second site has last said that it holds, and what follows from that. */
@@ -79,14 +80,18 @@ final class SiteProgress {
         : null;
   }
 
-  /** For the leader: whether most mirrors of every shard have just shown that they follow it. */
-  boolean hearsMostOf(List<Placement> shards) {
+  /** For the leader: whether most mirrors of every shard follow it, and have applied this far. */
+  boolean haveMostApplied(List<Placement> shards, long index) {
+    IntPredicate has =
+        node ->
+            confirmation(node) != null
+                && last(node) instanceof MirrorProgress progress
+                && progress.appliedIndex() >= index;
     return shards.stream()
         .allMatch(
             shard ->
                 shard.replicas().isEmpty()
-                    || shard.replicas().stream().filter(node -> confirmation(node) != null).count()
-                        >= shard.majority());
+                    || shard.replicas().stream().filter(has::test).count() >= shard.majority());
   }
 
   /** A report that was meant for this node's last run may be of entries that its disk has lost. */

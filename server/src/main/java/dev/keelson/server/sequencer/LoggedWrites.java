@@ -5,6 +5,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
@@ -63,6 +64,9 @@ final class LoggedWrites {
     long now = context.now();
     int[] shards = Decision.shardsOf(request.commit());
     for (int shard : shards) {
+      if (mayRestOnFewDisks(shard)) {
+        return false;
+      }
       for (int node : placement(shard).replicas()) {
         if (now < busyUntil.get(node)) {
           return false;
@@ -75,6 +79,13 @@ final class LoggedWrites {
         && (areOnVoters(shards)
             || (paidMicros < now + (request.unstaged().size() <= FEW_WRITES ? 1_000_000 : 500_000)
                 && speculative.ledger().topology().hasMajorities(shards, log::isInStep)));
+  }
+
+  /** A take-over keeps what any one mirror holds. A later floor shows that most have stored it. */
+  private boolean mayRestOnFewDisks(int shard) {
+    Ledger ledger = speculative.ledger();
+    return !ledger.takeOvers().isEmpty()
+        && ledger.shard(shard).floor() <= ledger.takeOvers().getLast().lastKept();
   }
 
   /** Counts the writes of a commit that may have to wait, until the returned task is run. */

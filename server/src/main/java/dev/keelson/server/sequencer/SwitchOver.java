@@ -10,9 +10,9 @@ import dev.keelson.server.wire.Topology;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Swaps the sites with no loss. It turns commits away, which their clients send again, until the
- * second site has the last one. Then the mirrors become the replicas, and {@link VoterPlanner}
- * moves the votes after them.
+ * Swaps the sites with no loss. It turns commits and other lasting changes away, which their
+ * clients send again, until the second site has the last one. Then the mirrors become the replicas,
+ * and {@link VoterPlanner} moves the votes after them.
  */
 final class SwitchOver {
   private static final Refused HOLDING =
@@ -25,6 +25,9 @@ final class SwitchOver {
   private final TopologyEditor editor;
   private @Nullable Cut cut;
   private long holdUntilMicros = Long.MIN_VALUE;
+
+  /** When the hold began, on the log's clock. */
+  private long holdSinceMillis;
 
   SwitchOver(
       SequencerContext context,
@@ -65,9 +68,11 @@ final class SwitchOver {
       return new Refused(Reason.UNAVAILABLE, "The last change of leader or site is not over");
     } else if (!cut.isReady()
         || 1000 * (ledger.timeMillis() - cut.logMillis()) > MirrorLimits.SWITCH_MICROS / 2) {
-      return invalid("The second site is not up to date. See `keelson status`");
+      return invalid(
+          "The second site is not up to date, or its disks are still storing a backlog. See `keelson status`");
     }
     holdUntilMicros = context.now() + MirrorLimits.SWITCH_MICROS;
+    holdSinceMillis = ledger.timeMillis();
     deferred.numberAll();
     return HOLDING;
   }
@@ -76,7 +81,7 @@ final class SwitchOver {
     cut = latest;
     if (isHolding() && latest.isReady() && ledger.topology().hasMirrors()) {
       deferred.numberAll();
-      if (latest.commit() == ledger.commitNumber()) {
+      if (latest.commit() == ledger.commitNumber() && latest.logMillis() > holdSinceMillis) {
         editor.rearrange(ledger.topology().swapped(ledger.commitNumber()));
         holdUntilMicros = Long.MIN_VALUE;
         cut = null;

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * start --> CATCHING_UP --> READY            nothing was missing
  *           CATCHING_UP --> SAVING --> READY what came from peers is checkpointed first
+ * READY --> CATCHING_UP                      it lacks writes that were staged at the other site
  * any   --> COPYING --> CATCHING_UP          the decisions that it needs are no longer kept
  * </pre>
  *
@@ -160,6 +161,9 @@ final class Replica {
 
   /** Rises when the queue is rebuilt, which voids the calls in flight. */
   private int restarts;
+
+  /** Rises whenever it must catch up anew, which a checkpoint under way does not cover. */
+  private int relapses;
 
   Replica(
       ShardsImage.ReplicaImage image,
@@ -342,6 +346,19 @@ final class Replica {
     queue.add(new Pending(decision, context.now()));
     queuedIds += decision.size();
     queuedBytes += queue.getLast().weight();
+    if (state != State.COPYING && isOfOtherSite(decision) && !isStaged(queue.getLast())) {
+      state = State.CATCHING_UP;
+      catchUpTo = Long.MAX_VALUE;
+      relapses++;
+    }
+  }
+
+  /** No quorum of this site's replicas need have such a commit's writes (I1). */
+  private boolean isOfOtherSite(Decision decision) {
+    Ledger ledger = feed.ledger();
+    return ledger.topology().isMirror(context.node())
+        || (!ledger.takeOvers().isEmpty()
+            && decision.number() <= ledger.takeOvers().getLast().lastKept());
   }
 
   void onGap(long lastNumber) {
@@ -506,9 +523,10 @@ final class Replica {
   Runnable afterCheckpoint() {
     long whole = image().wholeThrough();
     int restartsThen = state == State.SAVING ? restarts : -1;
+    int relapsesThen = relapses;
     return () -> {
       checkpointed = whole;
-      if (restarts == restartsThen) {
+      if (restarts == restartsThen && relapses == relapsesThen) {
         state = State.READY;
         history.onReplicaReady();
       }

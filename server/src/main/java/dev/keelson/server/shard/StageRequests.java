@@ -192,10 +192,14 @@ final class StageRequests {
     return feed.ledger().shard(shard).noGrowth();
   }
 
-  /** A replica that does not count yet still keeps the writes, which saves fetching them. */
+  /**
+   * A replica that does not count yet still keeps the writes, which saves fetching them. One that
+   * has yet to apply the swap of the sites cannot know what it lacks.
+   */
   private PartResult resultOf(Staged staged, Status kept) {
     boolean counts =
         replicas.apply(staged.shard()) instanceof Replica replica
+            && !feed.ledger().topology().isMirror(context.node())
             && (replica.counts() || (replica.countsForDeletions() && mayUseReserve(staged)));
     Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
     context.count(Counter.STAGES_DECLINED, status == Status.OK ? 0 : 1);

@@ -457,7 +457,7 @@ public sealed interface PeerMessage {
   @Since(FormatVersion.V0_8)
   record RolledBack(long identity, long era) implements OfMirrors {}
 
-  /** The leader's own copy of a {@link Cut}. */
+  /** For the leader's own sequencer: the last {@link Cut} that most mirrors have also applied. */
   @Tag(212)
   @Since(FormatVersion.V0_7)
   record CutForSequencer(Cut cut) implements ToSequencer {}
