@@ -15,4 +15,6 @@
 **What stays.** `asOf` does not wait for that checkpoint, so all replicas can still be lost in the moment that it takes. That is the race of [a young snapshot](a-young-snapshot-went-with-a-disk.md), where a wait was tried.
 `SnapshotInMemoryAlone` shows it on real nodes, and passes with a pause of 2 s after `asOf`.
 
+**Since then** a full disk saves every commit from its reserve, pinned or not, so `SnapshotInMemoryAlone` passes without the pause (`HistoryTest.aFullDiskSavesACommitBeforeAnybodyHasPinnedIt`). The race remains only on a disk that has no room left to work in, where a full disk may end any snapshot.
+
 **Cost.** One more checkpoint for each such generation.
