@@ -16,3 +16,4 @@ A quota refuses writes for good while the disk shows room, and losing all histor
 **Cost.** Under a quota, checkpoints stall for 15 s for each part that must go.
 
 **Tests.** `HistoryTest.aCheckpointInsistsOnItsFileWhileTheDiskShowsRoom` and `aFileThatAFullDiskRefusedIsWrittenOnceThereIsRoom`, and `HistoryFolderTest.aRefusalIsWaitedOutUnlessTheDiskIsKnownToBeShort`.
+Giving way has no test of its own. On a real node whose history files were refused for 35 s, the horizon rose from 0 to commit 3 and then 6 of 13, and the refused commits were readable after a restart.
