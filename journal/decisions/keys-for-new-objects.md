@@ -63,4 +63,4 @@ The independent tester also found that **a mutable key,** changed after its use,
 
 ## What stays with the program
 
-A wrong key is believed. If a key is no longer used, its object is gone, and taking its `Ref` off a list or a set rightly does nothing. A key that changes with the data, such as a frame that moves, therefore names another object.
+A wrong key is believed. If a key is no longer used, its object is gone, and taking its `Ref` off a list or a set rightly does nothing. A key that changes with the data, such as a frame that moves, therefore names another object. If a later edit had changed or removed the old one, [the redo is refused](../bugs/a-redo-lost-a-removal-when-a-key-changed.md).

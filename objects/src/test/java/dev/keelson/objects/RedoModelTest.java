@@ -7,10 +7,13 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,7 +131,7 @@ class RedoModelTest {
       for (int redos = random.nextInt(1, 3); isRedone && redos > 0; redos--) {
         List<Integer> next = changed(first);
         setPlan(next);
-        isRedone = redo(next);
+        isRedone = redo(frames, next);
         if (isRedone) {
           frames = next;
         } else {
@@ -156,10 +159,11 @@ class RedoModelTest {
       }
     }
 
-    private boolean redo(List<Integer> frames) {
-      List<Integer> meanings = made(frames).stream().map(Made::meaning).toList();
+    private boolean redo(List<Integer> former, List<Integer> frames) {
+      Set<Integer> meanings = meanings(frames);
       boolean mustRefuse =
           !isKeyed
+              || mayMissASuccessor(former, frames)
               || steps.stream()
                   .anyMatch(step -> step.op == Op.STRENGTHEN && !meanings.contains(step.meaning));
       List<Edit> edits = session.edits();
@@ -172,6 +176,41 @@ class RedoModelTest {
       }
       assertThat(mustRefuse).as("%s", this).isFalse();
       return true;
+    }
+
+    /** Whether a step touched a hanger whose key goes, and touches none of those whose keys come. */
+    private boolean mayMissASuccessor(List<Integer> former, List<Integer> frames) {
+      Set<Integer> gained = meanings(frames);
+      gained.removeAll(meanings(former));
+      List<Set<Integer>> before = touched(former);
+      List<Set<Integer>> after = touched(frames);
+      return !gained.isEmpty()
+          && IntStream.range(0, steps.size())
+              .anyMatch(
+                  n ->
+                      !meanings(frames).containsAll(before.get(n))
+                          && Collections.disjoint(after.get(n), gained));
+    }
+
+    /** For each step, the hangers that it changes or removes. */
+    private List<Set<Integer>> touched(List<Integer> frames) {
+      Set<Integer> atHome = meanings(frames);
+      List<Set<Integer>> all = new ArrayList<>();
+      for (Step step : steps) {
+        all.add(
+            switch (step.op) {
+              case STRENGTHEN, STRENGTHEN_IF_IT_EXISTS ->
+                  meanings(frames).contains(step.meaning) ? Set.of(step.meaning) : Set.of();
+              case STRENGTHEN_ALL -> Set.copyOf(atHome);
+              case REMOVE -> atHome.remove(step.meaning) ? Set.of(step.meaning) : Set.of();
+              case COUNT_IF_AT_HOME, UNRELATED -> Set.of();
+            });
+      }
+      return all;
+    }
+
+    private Set<Integer> meanings(List<Integer> frames) {
+      return new HashSet<>(made(frames).stream().map(Made::meaning).toList());
     }
 
     private void checkSaved(List<Integer> frames) {

@@ -4,6 +4,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses keys that a redo could not recognize. */
@@ -16,6 +17,11 @@ final class CreationKeys {
     } else if (key instanceof Map<?, ?> parts) {
       check(parts.keySet());
       check(parts.values());
+    } else if (key instanceof Map.Entry<?, ?> pair) {
+      check(pair.getKey());
+      check(pair.getValue());
+    } else if (key instanceof Optional<?> part) {
+      part.ifPresent(CreationKeys::check);
     } else if (key instanceof Record record) {
       for (RecordComponent component : record.getClass().getRecordComponents()) {
         check(component.getType().isArray() ? new int[0] : valueOf(component, record));
