@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
@@ -96,6 +97,25 @@ class SessionCopiesTest {
     ObjectEditingSession session = ann.edit(folder.resolve("file"));
     assertThat(session.edits()).hasSize(2);
     assertThat(session.save()).isPositive();
+  }
+
+  @Test
+  void aChangeThatOnlyACopyHasMergedIsStillNews() throws IOException {
+    try (ObjectEditingSession session = ann.edit(folder.resolve("file"))) {
+      Deck shown = session.read(view -> view.get(deck));
+      session.write("rename", tx -> tx.put(deck, shown, new Deck("lower", List.of())));
+    }
+    bob.write(tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
+    try (var copy = ann.edit(Files.copy(folder.resolve("file"), folder.resolve("copy")))) {
+      copy.merge(copy.clashes().getFirst(), Deck.class, _ -> true);
+      copy.save();
+    }
+    ObjectEditingSession session = ann.edit(folder.resolve("file"));
+    session.discard(session.clashes().getFirst().edit());
+    session.write("clear", tx -> tx.modify(deck, old -> new Deck(old.name, List.of())));
+
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(partsOf(deck)).containsExactly(new Part("pump"));
   }
 
   @Test

@@ -49,8 +49,8 @@ public final class SavedWork {
 
   /**
    * A saved edit's changes are no news to the display, as after the session's own save. An object
-   * that has another value by now counts as changed since, and so does one in which the edit kept a
-   * change that nobody has seen.
+   * that has another value by now stays news, since the copy itself may have stored that. So does
+   * one in which the edit kept a change that nobody has seen.
    */
   public static void countAsShown(
       RecordedEdit saved, EditLog log, View present, ShownVersions objects, ShownEntries entries) {
@@ -59,10 +59,10 @@ public final class SavedWork {
       if (objects.of(id).isPresent()
           && (objects.hasShown(id, saved.versionReplaced(id)) || !log.objects.isUnasked(id))) {
         long version = Rebase.read(present, id, Evidences.digest(saved.value(id))).version();
-        if (version == EditRevision.STALE) {
-          objects.onSaved(id, Long.MAX_VALUE, savedAt);
-        } else {
+        if (version != EditRevision.STALE) {
           objects.onSaved(id, saved.reads.contains(id) ? saved.versionReplaced(id) : 0, version);
+        } else if (!isSavedOver(saved, id, log)) {
+          objects.putGiven(id, savedAt, savedAt);
         }
       }
     }
@@ -76,6 +76,17 @@ public final class SavedWork {
                         entries.put(index, EntryRead.of(key, id), savedAt);
                       }
                     }));
+  }
+
+  /** Whether the copy has also saved a later edit that writes the object. */
+  private static boolean isSavedOver(RecordedEdit saved, long id, EditLog log) {
+    UnsavedObjects.State each = log.objects.latest(id);
+    for (; each != null && each.edit() > saved.serial; each = each.previous()) {
+      if (log.find(each.edit()) instanceof RecordedEdit later && later.isSavedByCopy()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void addKept(RecordedEdit edit) {
