@@ -553,6 +553,17 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     }
   }
 
+  @Override
+  protected boolean isEdit() {
+    return true;
+  }
+
+  /** No display may show the reference without its target. */
+  @Override
+  protected void onTargetFound(long version) {
+    newestRead = Math.max(newestRead, version);
+  }
+
   /** An edit needs the number of all that it reads. */
   @Override
   protected boolean tryToNoteRead(long id, Page holder) {

@@ -32,9 +32,26 @@ final class SessionLock {
     memory = state.log.cache.budget.edits.open(state);
   }
 
-  /** Does work that waits for the cluster, once the outcome of the last save is known. */
+  /**
+   * Does work that waits for the cluster, once the outcome of the last save is known. Its result or
+   * its exception may tell of the present, so no recent view goes behind that.
+   */
   <T> T online(Supplier<T> work) {
-    return holding(true, work);
+    T result = forEdit(work);
+    shared.recent.stayFromNow(state.log.cache);
+    return result;
+  }
+
+  /** The same for work whose result is an edit, which says itself how much it has read. */
+  <T> T forEdit(Supplier<T> work) {
+    try {
+      return holding(true, work);
+    } catch (UnavailableException | OverloadedException | InDoubtException toldNothing) {
+      throw toldNothing;
+    } catch (RuntimeException | Error e) {
+      shared.recent.stayFromNow(state.log.cache);
+      throw e;
+    }
   }
 
   /** Does work that needs no cluster itself, and may go on if the last outcome is forgotten. */

@@ -62,10 +62,10 @@ final class ReferenceCheck {
     }
     long[] held = null;
     for (long target : references.apply(write.value())) {
-      if (!isKnown(target)) {
+      if (tx.isEdit() || !isKnown(target)) {
         held = held == null ? heldBefore(holder) : held;
         if (Arrays.binarySearch(held, target) < 0) {
-          unknown.add(target);
+          add(target);
         }
       }
     }
@@ -91,6 +91,7 @@ final class ReferenceCheck {
     if (tx.cache.page(Ids.page(target)) instanceof Page page) {
       long version = page.peek(Ids.slot(target), head);
       if (version != 0 && version != Page.UNKNOWN_NUMBER) {
+        tx.onTargetFound(version);
         return true;
       }
     }
@@ -146,6 +147,7 @@ final class ReferenceCheck {
         tx::deadline,
         version -> {
           if (version.number() != 0) {
+            tx.onTargetFound(version.number());
             unknown.remove(version.id());
           }
         });

@@ -75,6 +75,14 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return writer;
   }
 
+  /** Whether it is never committed, and its writes are shown over other snapshots. */
+  protected boolean isEdit() {
+    return false;
+  }
+
+  /** A reference that it adds leads to an object that had been created by this commit. */
+  protected void onTargetFound(long version) {}
+
   /** Runs a {@code read} that its body makes. */
   protected <T extends @Nullable Object> T readNested(Function<View, T> body) {
     // No reservation helps so long a body, which may be waiting for a change that it cannot see.

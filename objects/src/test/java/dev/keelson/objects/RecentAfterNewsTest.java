@@ -1,0 +1,87 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.testkit.TestDatabase;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session's recent view has all that the session has told of, in whatever way. */
+class RecentAfterNewsTest {
+  record Pipe(int bore) {}
+
+  record Fitting(Ref<Pipe> pipe) {}
+
+  private static final Duration AGE = Duration.ofHours(1);
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(1)));
+  final Ref<Fitting> fitting = bob.update(tx -> tx.create(new Fitting(pipe)));
+  final ObjectEditingSession session = ann.edit();
+
+  @Test
+  void anEditThatThrew() {
+    drawAndLetAColleagueWiden();
+    Consumer<ObjectTransaction> refusal =
+        tx -> {
+          throw new IllegalArgumentException("The bore is " + tx.get(pipe).bore);
+        };
+    assertThatThrownBy(() -> session.write("fit", refusal)).hasMessage("The bore is 2");
+    assertThat(redraw()).isEqualTo(new Pipe(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClashThatWasListedOrThrown(boolean isThrown) {
+    var edit = session.write("fit", tx -> tx.modify(pipe, _ -> new Pipe(5)));
+    drawAndLetAColleagueWiden();
+    if (isThrown) {
+      assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    } else {
+      assertThat(session.clashes()).hasSize(1);
+    }
+    session.discard(edit);
+    assertThat(redraw()).isEqualTo(new Pipe(2));
+  }
+
+  @Test
+  void aSaveThatOnlyRead() {
+    drawAndLetAColleagueWiden();
+    session.save(tx -> assertThat(tx.get(pipe)).isEqualTo(new Pipe(2)));
+    assertThat(redraw()).isEqualTo(new Pipe(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cached", "not cached", "recent"})
+  void anObjectThatAnEditOnlyRefersTo(String how) {
+    redraw();
+    Ref<Pipe> spur = bob.update(tx -> tx.createApart(new Pipe(7)));
+    if (how.equals("cached")) {
+      ann.read(view -> view.get(spur));
+    }
+    Consumer<ObjectTransaction> choice = tx -> tx.modify(fitting, _ -> new Fitting(spur));
+    if (how.equals("recent")) {
+      session.writeRecent(AGE, "choose", choice);
+    } else {
+      session.write("choose", choice);
+    }
+    assertThat(redraw()).isEqualTo(new Pipe(7));
+  }
+
+  private void drawAndLetAColleagueWiden() {
+    redraw();
+    bob.write(tx -> tx.put(pipe, new Pipe(2)));
+  }
+
+  private Pipe redraw() {
+    return session.readRecent(AGE, view -> view.get(view.get(fitting).pipe));
+  }
+}
