@@ -123,8 +123,12 @@ public final class Runner {
       earlier = attempt;
       long placed = attempt.snapshot();
       try {
-        Returned<T> returned = run(attempt, body, shared.fetcher.newDeadline());
+        Deadline deadline = shared.fetcher.newDeadline();
+        Returned<T> returned = run(attempt, body, deadline);
         if (returned != null && !attempt.wasInterrupted()) {
+          if (attempt.hasMissed() && !shared.bodies.isInside()) {
+            shared.refiller.awaitPicture(deadline); // A redraw from the cache waits for nothing.
+          }
           return returned.value();
         }
         session.counters.onRetry();

@@ -120,6 +120,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     this.refiller = refiller;
   }
 
+  /** Whether it has read or prefetched an object that the cache lacked. */
+  public final boolean hasMissed() {
+    return misses > 0;
+  }
+
   private void awaitPicture() {
     if (refiller != null) {
       refiller.awaitPicture(deadline());

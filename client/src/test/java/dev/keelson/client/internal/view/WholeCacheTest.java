@@ -21,6 +21,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -88,6 +89,25 @@ class WholeCacheTest extends LaptopTest {
     } else {
       view.prefetch(added);
     }
+    cutOff(db);
+    assertThat(showsThePresent(db.offline(), added, MESHES[0], MESHES[7])).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCutJustAfterARecentViewHasFetchedLeavesAWholeViewThatHasIt(boolean prefetches) {
+    Database db = laptopWithMeshes(LARGE);
+    long added = Ids.of(60, 0);
+    change(LARGE, MESHES);
+    set(1, added);
+    db.readRecent(
+        Duration.ZERO,
+        view -> {
+          if (prefetches) {
+            view.prefetch(added);
+          }
+          return value(view, added);
+        });
     cutOff(db);
     assertThat(showsThePresent(db.offline(), added, MESHES[0], MESHES[7])).isTrue();
   }
