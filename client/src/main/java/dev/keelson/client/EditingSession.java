@@ -290,7 +290,8 @@ public interface EditingSession extends AutoCloseable {
   List<Clash> clashes();
 
   /**
-   * Takes back an edit, and the later ones that read, changed or refer to what it wrote.
+   * Takes back an edit, and the later ones that read, changed or refer to what it wrote. An edit
+   * that has been redone stands for the one that has taken its place.
    *
    * @return all that were taken back, oldest first
    */
@@ -315,7 +316,7 @@ public interface EditingSession extends AutoCloseable {
    *     has been displayed
    * @throws NoSuchObjectException if one of those edits has created an object without a key. Merge
    *     its clashes, or discard it and make it again. Also if a later edit changes or refers to an
-   *     object whose key is no longer used.
+   *     object whose key is no longer used, or would miss one that a new key may stand for.
    * @throws KeelsonException if one of those edits has no body, since it was reopened or resolves a
    *     clash. Also if its plain {@code put} would now replace another value, unless the body reads
    *     that object and the session had never shown it. Merge or discard such an edit.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
@@ -120,6 +121,74 @@ class RedoIdsTest {
     session.write("refer", tx -> tx.keyed("plan").create(new Plan(List.of(at20))));
     setFrames(10, 30);
     assertRedoIsRefused();
+  }
+
+  enum Removal {
+    FROM_A_LIST,
+    FROM_A_SET,
+    FROM_AN_INDEX,
+    DELETION
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRemovalOfAnObjectThatMayReturnUnderAnotherKeyIsRefused(Removal removal) {
+    hangAndRemove(removal);
+    setFrames(30);
+    assertRedoIsRefused();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRemovalIsRedoneIfItsObjectKeepsItsKeyOrNoKeyIsNew(Removal removal) {
+    hangAndRemove(removal);
+    setFrames(10, 30);
+    assertThat(session.redo(session.clashes())).hasSize(2);
+    setFrames(30);
+    assertThat(session.redo(session.clashes())).hasSize(2);
+  }
+
+  /** Hangs a hanger at each frame, and then removes the first in another edit. */
+  private void hangAndRemove(Removal removal) {
+    RefSet<Hanger> set = bob.update(tx -> tx.createSet(Hanger.class));
+    Index<Integer, Hanger> index = bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+    Ref<Hanger> held =
+        session.update(
+            "hang",
+            tx -> {
+              List<Ref<Hanger>> made = new ArrayList<>();
+              for (int frame : tx.get(route).frames) {
+                made.add(tx.keyed(frame).create(new Hanger(frame)));
+                set.add(tx, made.getLast());
+                index.put(tx, frame, made.getLast());
+              }
+              return tx.modify(plan, _ -> new Plan(made)).hangers.getFirst();
+            });
+    session.write(
+        "remove",
+        tx -> {
+          List<Ref<Hanger>> rest = new ArrayList<>(tx.get(plan).hangers);
+          rest.remove(held);
+          switch (removal) {
+            case FROM_A_LIST -> tx.put(plan, new Plan(rest));
+            case FROM_A_SET -> set.remove(tx, held);
+            case FROM_AN_INDEX -> index.remove(tx, 10);
+            case DELETION -> tx.find(held).ifPresent(_ -> tx.delete(held));
+          }
+        });
+  }
+
+  @Test
+  void anEditThatIsHeldThroughARedoCanBeDiscarded() {
+    Edit step = session.write("hang", tx -> tx.keyed(1).create(new Hanger(firstFrame(tx))));
+    ObjectEditingSession other = ann.edit();
+    other.write("hang", tx -> tx.keyed(1).create(new Hanger(0)));
+    setFrames(30);
+    List<Edit> redone = session.redo(session.clashes());
+
+    assertThat(other.discard(step)).isEmpty();
+    assertThat(session.discard(step)).isEqualTo(redone);
+    assertThat(session.edits()).isEmpty();
   }
 
   @Test
@@ -282,8 +351,11 @@ class RedoIdsTest {
                       tx.keyed(10).create(new Bracket(0));
                     }))
         .withMessageContaining("key 10");
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> session.write("array", tx -> tx.keyed("a").keyed(new int[] {1})));
+    int[] array = {1};
+    for (Object key : List.of(array, Optional.of(array), Map.entry(1, array))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> session.write("array", tx -> tx.keyed("a").keyed(key)));
+    }
     assertThat(session.edits()).isEmpty();
   }
 

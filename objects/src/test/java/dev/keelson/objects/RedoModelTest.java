@@ -178,7 +178,9 @@ class RedoModelTest {
       return true;
     }
 
-    /** Whether a step touched a hanger whose key goes, and touches none of those whose keys come. */
+    /**
+     * Whether a step touched a hanger whose key goes, and touches none of those whose keys come.
+     */
     private boolean mayMissASuccessor(List<Integer> former, List<Integer> frames) {
       Set<Integer> gained = meanings(frames);
       gained.removeAll(meanings(former));

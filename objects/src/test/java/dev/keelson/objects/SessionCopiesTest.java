@@ -3,8 +3,8 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.client.ConflictException;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.KeelsonException;

@@ -1,13 +1,19 @@
 package dev.keelson.simulation;
 
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +57,33 @@ class LastingWorkTest {
     Scene.User later = scene.connectAnywhere();
     later.call(db -> db.edit(file).save());
     assertThat(later.read(created)).isEqualTo(7);
+  }
+
+  @Test
+  void aSaveReturnsTheCommitOfAnEarlierRunsSaveWhoseEditsItListed(@TempDir Path folder)
+      throws IOException {
+    Scene scene = new Scene();
+    Scene.User colleague = scene.connect(scene.leader());
+    long id = colleague.create(1)[0];
+    Scene.User ann = scene.connectFrom(SECONDS, options -> options);
+    EditingSession first = ann.call(db -> db.edit(folder.resolve("work")));
+    ann.call(_ -> first.write("widen", tx -> tx.modify(id, _ -> new byte[] {7})));
+    var _ = ann.start(_ -> first.save());
+    while (colleague.read(id) != 7) {
+      scene.world.run(10 * MILLIS);
+    }
+    Path crashed = Files.copy(folder.resolve("work"), folder.resolve("crashed"));
+
+    Scene.User later = scene.connect(scene.leader(), Duration.ofSeconds(5));
+    scene.cluster.machines().forEach(machine -> machine.program().freeze());
+    EditingSession session = later.call(db -> db.edit(crashed));
+    assertThat(session.edits()).hasSize(1);
+    scene.cluster.machines().forEach(machine -> machine.program().thaw());
+    scene.world.run(20 * SECONDS);
+
+    long committed = later.call(db -> db.read(view -> view.version(id)));
+    assertThat(later.<Long>call(_ -> session.save())).isEqualTo(committed);
+    assertThat(later.<Long>call(_ -> session.save())).isEqualTo(Commit.NONE);
   }
 
   /** The commit numbers of the other history overtake those that the edit has read. */

@@ -33,7 +33,11 @@ public final class KeptSessions {
     FileKeeper keeper = new FileKeeper(state, path, sparePages);
     Editor editor = register(state, keeper);
     try {
-      editor.lock.alone(() -> keeper.start(editor.outcomes));
+      editor.lock.alone(
+          () -> {
+            keeper.start(editor.outcomes);
+            editor.saver.onOpened();
+          });
       shared.recent.stayFromNow(state.log.cache);
       return editor;
     } catch (RuntimeException | Error e) {

@@ -52,11 +52,19 @@ final class Saver {
 
   private @Nullable SaveAttempt lastDoubted;
 
+  /** Whether the session opened with the edits of an earlier run's save, which was in doubt. */
+  private boolean owesEarlierOutcome;
+
   Saver(SessionState state, SaveOutcomes outcomes, SessionLock lock) {
     this.state = state;
     this.outcomes = outcomes;
     this.lock = lock;
     lastDoubted = state.lastSave.isInDoubt() ? state.lastSave : null;
+  }
+
+  /** The session is about to be given to the program. */
+  void onOpened() {
+    owesEarlierOutcome = state.lastSave.isInDoubt();
   }
 
   long save(@Nullable Consumer<Transaction> last) {
@@ -73,7 +81,13 @@ final class Saver {
               }
             }
             checkNoDoubt();
-            return commit(last);
+            boolean isOwed = owesEarlierOutcome && last == null && state.log.isEmpty();
+            long saved =
+                isOwed && state.lastSave.state instanceof SaveAttempt.Committed(long number)
+                    ? number
+                    : commit(last);
+            owesEarlierOutcome = false;
+            return saved;
           });
     } catch (KeelsonException e) {
       // Any other error would promise that the edits are not saved.
@@ -100,6 +114,7 @@ final class Saver {
             throw new IllegalStateException("No save of this session has been in doubt");
           }
           untold = null;
+          owesEarlierOutcome = false;
           if (state.log.isEmpty()) {
             outcomes.dropDoubt();
           }

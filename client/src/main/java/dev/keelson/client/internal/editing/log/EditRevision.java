@@ -145,6 +145,7 @@ public final class EditRevision {
                 reads.values().stream().mapToLong(Read::digest).toArray(),
                 areas));
     edit.identity = original.identity;
+    edit.firstRun = original.firstRun;
     edit.rebases = rebases;
     edit.putsFromOwnReads = original.putsFromOwnReads;
     edit.isSavedByCopy = original.isSavedByCopy && rebases == original.rebases;

@@ -83,6 +83,9 @@ public final class RecordedEdit implements Edit {
    */
   Object identity = new Object();
 
+  /** Shared with the other runs of its body too. */
+  Object firstRun = identity;
+
   /** How often this process has carried it over to another history. */
   int rebases;
 
@@ -232,6 +235,16 @@ public final class RecordedEdit implements Edit {
   /** Whether the other is this edit, and their version numbers belong to one history. */
   public boolean equalsInHistory(@Nullable RecordedEdit other) {
     return other != null && equals(other) && rebases == other.rebases;
+  }
+
+  /** Is called before the program can see it. */
+  public void succeed(RecordedEdit redone) {
+    firstRun = redone.firstRun;
+  }
+
+  /** Whether the other is this edit, before or after any redos. */
+  public boolean isRunOf(Edit other) {
+    return other instanceof RecordedEdit edit && firstRun.equals(edit.firstRun);
   }
 
   public boolean isSavedByCopy() {
