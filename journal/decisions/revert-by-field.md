@@ -1,6 +1,6 @@
 # A revert is one transaction of undos that merge by field
 
-**This holds.**
+**This holds,** but for how it finds conflicts and undone commits, which [a record of what a commit undoes](what-a-commit-undoes.md) replaced.
 
 In a model's trial of 0.6.0, ten edits by a colleague blocked the undo of 10 commits in 100, and left 4,030 wrong weights. `keelson revert` runs the undos of an author's commits, newest first, and gives their records to the merge that editing sessions use. Sets, indexes, sums and roots go back as in any undo.
 

@@ -13,6 +13,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Change;
+import dev.keelson.client.UndoRefusedException;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Matches;
@@ -181,6 +182,22 @@ class AreasTest extends RestoreFixture {
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, "--root=ferry", as(bob)).succeeds();
     assertThat(Files.readString(export)).contains("ferry").doesNotContain("classified");
+  }
+
+  @Test
+  void groupCannotUndoAStepOfACopy() {
+    long before = firm.history().newest();
+    firm.write(tx -> tx.setRoot(ORIGINAL, build(tx, "the second hull")));
+    area("copy", "ferry", "ferry-original", "second").succeeds();
+    long newest = firm.history().newest();
+    Keelson yard = open(bob);
+
+    for (long step = newest; step > before; step--) {
+      long number = step;
+      assertThatThrownBy(() -> yard.history().undo(number))
+          .isInstanceOfAny(UndoRefusedException.class, AccessDeniedException.class);
+    }
+    assertThat(firm.history().newest()).isEqualTo(newest);
   }
 
   @Test

@@ -189,6 +189,8 @@ class HistoryCommandsTest {
       keelson("get", ids[1], "--at", last - 1, at(target)).failsWith("no longer reaches");
       keelson("log", "--since", "9d", at(target)).failsWith("begins after commit " + last);
       keelson("undo", last, at(target)).failsWith("no longer reaches");
+      keelson("log", "--until", 2, at(target)).failsWith("no longer reaches");
+      keelson("log", ids[1], "--until", 2, at(target)).failsWith("no longer reaches");
     }
   }
 

@@ -11,6 +11,10 @@ import dev.keelson.cli.console.Progress;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UndoIncompleteException;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Sum;
 import dev.keelson.server.node.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,7 +63,7 @@ class HistorySurvivesTest {
   @Test
   void aSnapshotOlderThanTheHistorySurvivesThatToo() throws IOException {
     try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), LIMITED)) {
-      startWithShortHistory(cluster);
+      startWithShortHistory(cluster, 2);
       try (Database db = Database.connect(cluster.clientOptions())) {
         long[] ids =
             db.update(tx -> LongStream.range(0, 100).map(_ -> tx.createApart(value(1))).toArray());
@@ -78,10 +83,68 @@ class HistorySurvivesTest {
   }
 
   @Test
+  void aLargeUndoThatHasStoppedEndsOnceTheHistoryHasDroppedItsCommit() throws IOException {
+    LocalCluster.Spec spec = Clusters.small(1).withDiskLimitBytes(4L << 30).withHeapMegabytes(1024);
+    try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), spec)) {
+      startWithShortHistory(cluster, 5);
+      try (Keelson typed = Keelson.connect(cluster.clientOptions());
+          Database colleague = Database.connect(cluster.clientOptions())) {
+        Database db = typed.raw();
+        Sum count = typed.update(tx -> tx.createSum());
+        long note = db.update(tx -> tx.create(value(1)));
+        long[] large =
+            LongStream.range(0, 50)
+                .map(_ -> db.update(tx -> tx.createApart(new byte[1_400_000])))
+                .toArray();
+        long mistake =
+            typed.write(
+                tx -> {
+                  LongStream.of(large).forEach(tx.raw()::delete);
+                  tx.raw().put(note, value(2));
+                  tx.raw().setRoot("note", note);
+                  count.add(tx, -50);
+                });
+        try (var _ = colleague.lock(note);
+            Database hasty =
+                Database.connect(cluster.clientOptions().withTimeout(Duration.ofSeconds(8)))) {
+          assertThatThrownBy(() -> hasty.history().undo(mistake))
+              .isInstanceOf(UndoIncompleteException.class);
+        }
+        long parts = db.history().newest();
+        long edited =
+            LongStream.of(large)
+                .filter(id -> db.read(view -> view.get(id) != null))
+                .min()
+                .orElseThrow();
+        overwrite(db, 3, edited);
+        typed.write(tx -> count.add(tx, 7));
+        long busy = db.update(tx -> tx.createApart(value(1)));
+        Random random = new Random(1);
+        while (db.history().oldest() <= parts + 2) {
+          byte[] noise = new byte[2_000_000];
+          random.nextBytes(noise);
+          db.write(tx -> tx.overwrite(busy, noise));
+        }
+
+        db.history().undo(mistake);
+
+        assertThat(LongStream.of(large)).allMatch(id -> db.read(view -> view.get(id) != null));
+        assertThat(db.<byte[]>read(view -> view.get(edited))).isEqualTo(value(3));
+        assertThat(db.<byte[]>read(view -> view.get(note))).isEqualTo(value(1));
+        assertThat(db.<Map<String, Long>>read(view -> view.roots())).isEmpty();
+        assertThat(typed.<Long>read(count::get)).isEqualTo(7);
+        assertThat(db.history().baselines()).isEmpty();
+        assertThatThrownBy(() -> db.history().undo(mistake))
+            .isInstanceOf(SnapshotTooOldException.class);
+      }
+    }
+  }
+
+  @Test
   void aBackupStartsAgainIfOnlyADeadNodeMayHaveItsCommit() throws IOException {
     Path file = folder.resolve("backup");
     try (LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), LIMITED)) {
-      startWithShortHistory(cluster);
+      startWithShortHistory(cluster, 2);
       try (Database db = Database.connect(cluster.clientOptions())) {
         long[] ids =
             db.update(tx -> LongStream.range(0, 600).map(_ -> tx.createApart(value(1))).toArray());
@@ -146,11 +209,11 @@ class HistorySurvivesTest {
     }
   }
 
-  private static void startWithShortHistory(LocalCluster cluster) throws IOException {
+  private static void startWithShortHistory(LocalCluster cluster, int percent) throws IOException {
     for (int node : cluster.nodes()) {
       Path config = cluster.folder().configFile(node);
       String others = Files.readString(config).replaceAll("(?m)^history_disk_percent.*$", "");
-      Files.writeString(config, "history_disk_percent = 2\n" + others);
+      Files.writeString(config, "history_disk_percent = " + percent + "\n" + others);
     }
     cluster.start();
     cluster.awaitReady(PATIENCE);

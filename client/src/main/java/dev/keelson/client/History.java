@@ -202,7 +202,7 @@ public interface History {
    *
    * @throws UndoRefusedException if it is not in force, or later work is in the way
    * @throws UndoIncompleteException if it stops between several commits. Calling it again goes on
-   *     from there, as it does after a crash
+   *     from there, as it does after a crash. Two baselines keep what it needs until then
    */
   long undo(long commit);
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Undos of commits that deleted or replaced more than a transaction can write. */
 class LargeUndoTest {
@@ -172,6 +173,7 @@ class LargeUndoTest {
               drawings.stream().skip(1).forEach(tx::delete);
               tx.modify(kept, old -> old.small("renamed", List.of()));
               register.remove(tx, "D-7");
+              count.add(tx, 2 - DRAWINGS);
               tx.setRoot(COVER, table.create(tx, drawing("new", List.of(), 1)));
             });
     Ref<Drawing> created = db.read(view -> view.root(COVER));
@@ -201,10 +203,12 @@ class LargeUndoTest {
     assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
     thereAndBack.reversed().forEach(db.history()::undo);
     long newest = db.history().newest();
-    colleague.claim("deck", kept);
-    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(LockedException.class);
-    assertThat(db.history().newest()).isEqualTo(newest);
-    colleague.releaseClaim("deck");
+    for (long claimed : List.of(kept.id(), register.id(), count.id())) {
+      colleague.raw().claim("deck", Duration.ofDays(1), claimed);
+      assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(LockedException.class);
+      assertThat(db.history().newest()).isEqualTo(newest);
+      colleague.releaseClaim("deck");
+    }
 
     assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
   }
@@ -327,6 +331,31 @@ class LargeUndoTest {
 
     db.history().undo(deletion);
     assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Sums and deleted indexes return with the last part",
+      withExceptions = HalfUndone.class)
+  void everyPartLeavesSumsAndIndexesWhole() {
+    draw(new Random(9));
+    long mistake =
+        db.write(
+            tx -> {
+              drawings.forEach(tx::delete);
+              register.delete(tx);
+              count.add(tx, -DRAWINGS);
+            });
+    db.history().undo(mistake);
+    try (var first = db.history().asOf(mistake + 1)) {
+      if (count.get(first) != table.all(first).count() || first.raw().get(register.id()) == null) {
+        throw new HalfUndone();
+      }
+    }
+  }
+
+  static final class HalfUndone extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** Everything is in one of two states, nothing dangles, and the sum has not changed yet. */

@@ -29,10 +29,7 @@ record Baselines(PastReads reads) {
     Platform platform = reads.session().platform;
     Caller caller = new Caller(reads.session(), reads.deadlines().get());
     Entry kept = propose(caller, name, commit);
-    if (kept.commit() != commit) {
-      throw new IllegalArgumentException(
-          "The baseline \"%s\" already names commit %d".formatted(name, kept.commit()));
-    }
+    checkNames(kept, commit);
     for (Entry now = kept; !now.confirmed(); ) {
       platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
       if (caller.remainingNanos() <= 0) {
@@ -53,6 +50,23 @@ record Baselines(PastReads reads) {
                           "The baseline \"%s\" was dropped before it was saved".formatted(name)));
     }
     return baselineOf(kept);
+  }
+
+  /** Like {@link #keep}, without waiting for the replicas to save it. */
+  void begin(String name, long commit) {
+    checkNames(propose(new Caller(reads.session(), reads.deadlines().get()), name, commit), commit);
+  }
+
+  /** Also true of one that is not confirmed. */
+  boolean names(String name, long commit) {
+    return find(name).filter(baseline -> baseline.commit() == commit).isPresent();
+  }
+
+  private static void checkNames(Entry kept, long commit) {
+    if (kept.commit() != commit) {
+      throw new IllegalArgumentException(
+          "The baseline \"%s\" already names commit %d".formatted(kept.name(), kept.commit()));
+    }
   }
 
   /** Returns the baseline that has the name. A call that is fenced goes again with a new ticket. */

@@ -144,7 +144,7 @@ final class ClientHistory implements History {
       throw new IllegalArgumentException(
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
-    return new UndoCall(client, reads(), commit).run();
+    return UndoCall.run(client, reads(), commit);
   }
 
   Revert revertOf(
@@ -168,14 +168,22 @@ final class ClientHistory implements History {
 
   /** Takes no pin, so that it needs no more than the rest of an undo does. */
   static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
-    long[] buckets =
-        IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
-    Map<String, Long> roots = new HashMap<>();
-    reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    Map<String, Long> roots = rootsAt(reads, commit);
     roots.values().removeIf(id -> !reads.cache().rights().mayRead(Ids.page(id)));
     return new Bookkeeping(
         roots,
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
+  }
+
+  static long[] rootBuckets() {
+    return IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
+  }
+
+  static Map<String, Long> rootsAt(PastReads reads, long commit) {
+    Map<String, Long> roots = new HashMap<>();
+    reads.forEachObject(
+        commit, rootBuckets(), (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    return roots;
   }
 
   /** Undoing only the part that a group can see would leave a state that nobody made. */
@@ -187,6 +195,7 @@ final class ClientHistory implements History {
           "Commit %d changed objects outside the areas of the group %s"
               .formatted(commit, rights.group()));
     }
+    HiddenLoads.checkIsNoStep(reads, commit, changedBy(record));
     return record;
   }
 

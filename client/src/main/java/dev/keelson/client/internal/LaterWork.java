@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.undo.InForce;
 import dev.keelson.client.internal.undo.Undo;
@@ -33,6 +34,8 @@ final class LaterWork implements Undo.LogCheck {
   /** The later commits that wrote any of the same objects, and which ones. */
   private final Map<Long, long[]> writers = new TreeMap<>();
 
+  private boolean hasBegun;
+
   LaterWork(PastReads reads, long commit, CommitRecord record) {
     this.reads = reads;
     this.commit = commit;
@@ -43,13 +46,13 @@ final class LaterWork implements Undo.LogCheck {
 
   /** The parts of the commit's undo, if that has begun and not ended. */
   List<Long> unfinishedParts() {
-    log.catchUp();
+    catchUp();
     return log.about(List.of(commit)).unfinishedParts(commit);
   }
 
   @Override
   public void check(List<Long> objects, List<Long> sums, List<Long> noted) {
-    log.catchUp();
+    catchUp();
     Set<Long> wanted = new HashSet<>(objects);
     List<Long> asked = new ArrayList<>(List.of(commit));
     writers.forEach(
@@ -82,6 +85,28 @@ final class LaterWork implements Undo.LogCheck {
     writes.finish();
     if (!inTheWay.isEmpty()) {
       throw new UndoRefusedException(commit, List.copyOf(inTheWay), List.of());
+    }
+  }
+
+  /**
+   * For an undo that has begun, which must be able to end. From here on the commits that the
+   * history drops unread are passed over. The values and the sums' notes still show a second undo.
+   */
+  void goOnPastHistory() {
+    hasBegun = true;
+  }
+
+  private void catchUp() {
+    while (true) {
+      try {
+        log.catchUp();
+        return;
+      } catch (SnapshotTooOldException e) {
+        if (!hasBegun || !log.skipDropped()) {
+          throw e;
+        }
+        writers.clear();
+      }
     }
   }
 

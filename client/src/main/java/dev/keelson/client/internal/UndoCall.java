@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.UndoParts.Part;
@@ -29,19 +30,24 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code undo}. It makes one commit if that can hold the undo, and otherwise one for
  * each of the {@link UndoParts}. Their records in the log are the only record of its progress.
  */
 final class UndoCall {
+  private static final System.Logger LOG = System.getLogger(UndoCall.class.getName());
+
   /** Indexes may push the undo of a commit with this share of a transaction's limits past them. */
   private static final int NEAR_LIMITS = 16;
 
@@ -57,6 +63,7 @@ final class UndoCall {
   private final CommitRecord record;
   private final Bookkeeping books;
   private final LaterWork later;
+  private final UndoBaselines baselines;
 
   /** The parts that have been committed, by this call or an earlier one. */
   private final List<Long> committed = new ArrayList<>();
@@ -66,25 +73,50 @@ final class UndoCall {
 
   private long earlierBytes;
 
-  UndoCall(Client client, PastReads reads, long commit) {
+  /** Whether only the baselines have the commit. The values must then show the progress. */
+  private boolean isPastHistory;
+
+  /** Whether this call has named them. */
+  private boolean hasKeptBaselines;
+
+  private UndoCall(Client client, PastReads reads, long commit, CommitRecord record) {
     this.client = client;
     this.reads = reads;
     this.commit = commit;
+    this.record = record;
     log = new CommitLogReader(reads);
-    record = ClientHistory.wholeRecord(reads, commit);
     books = ClientHistory.bookkeepingAt(reads, commit);
     later = new LaterWork(reads, commit, record);
+    baselines = new UndoBaselines(reads, commit);
   }
 
   /** Returns the number of the last commit that it made. */
-  long run() {
+  static long run(Client client, PastReads reads, long commit) {
+    try {
+      return new UndoCall(client, reads, commit, ClientHistory.wholeRecord(reads, commit)).run();
+    } catch (SnapshotTooOldException | UndoIncompleteException e) {
+      UndoBaselines baselines = new UndoBaselines(reads, commit);
+      if (!(e instanceof SnapshotTooOldException || e.getCause() instanceof SnapshotTooOldException)
+          || !baselines.exist()) {
+        throw e;
+      }
+      UndoCall call = new UndoCall(client, reads, commit, baselines.record());
+      call.isPastHistory = true;
+      call.later.goOnPastHistory();
+      return call.inPartsOrStop();
+    }
+  }
+
+  private long run() {
     long[] ids = ClientHistory.changedBy(record);
     if (Arrays.stream(ids).anyMatch(books::isOfLoad)) {
       // It is refused, or only its roots are put back.
       return inOneCommit(Arrays.stream(ids).filter(this::decidesLoad).toArray());
     }
     try {
-      return inOneCommit(ids);
+      long made = inOneCommit(ids);
+      dropBaselinesIfGivenUp();
+      return made;
     } catch (LimitExceededException e) {
       if (!isNearLimits(ids)) {
         throw e;
@@ -94,10 +126,43 @@ final class UndoCall {
         throw e;
       }
     }
+    return inPartsOrStop();
+  }
+
+  /** An undo whose parts have all been undone needs its baselines no more. */
+  private void dropBaselinesIfGivenUp() {
+    if (record.undoes() instanceof Undoes undoes && undoes.kind() == Undoes.Kind.PART) {
+      long whole = undoes.commits()[0];
+      tidyUp(
+          () -> {
+            UndoBaselines ofWhole = new UndoBaselines(reads, whole);
+            if (ofWhole.exist()
+                && new LaterWork(reads, whole, log.record(whole)).unfinishedParts().isEmpty()) {
+              ofWhole.drop();
+            }
+          });
+    }
+  }
+
+  /** The undo's own outcome is what the caller must learn. */
+  private void tidyUp(Runnable drop) {
     try {
-      return inParts();
+      drop.run();
     } catch (KeelsonException e) {
-      if (committed.isEmpty() && !(e instanceof InDoubtException)) {
+      LOG.log(System.Logger.Level.WARNING, "An undo has left its baselines. Drop them", e);
+    }
+  }
+
+  private long inPartsOrStop() {
+    try {
+      long last = inParts();
+      tidyUp(baselines::drop);
+      return last;
+    } catch (KeelsonException e) {
+      if (committed.isEmpty() && !isPastHistory && !(e instanceof InDoubtException)) {
+        if (hasKeptBaselines) {
+          tidyUp(baselines::drop);
+        }
         throw e;
       }
       throw new UndoIncompleteException(commit, committed, e);
@@ -146,15 +211,23 @@ final class UndoCall {
   }
 
   private long inParts() {
-    // The pin keeps the earlier values, which the undo's own writes could push out of the history.
-    try (Snapshot pin = PastView.open(reads, commit - 1)) {
+    // The pins keep the values, which the undo's own writes could push out of the history.
+    try (Snapshot before = PastView.open(reads, commit - 1);
+        Snapshot after = PastView.open(reads, commit)) {
       UndoParts plan = new UndoParts(reads, commit, record.written(), record.deleted(), books);
       if (Arrays.stream(record.deleted()).anyMatch(books::listsAlternative)) {
         throw plan.tooLarge("a design alternative and all else that the commit changed");
       }
       List<Part> parts;
       try (Snapshot now = PastView.open(reads, reads.newest())) {
-        parts = plan.divide(now, () -> objectsPutBackBy(now.commitNumber()), later);
+        parts =
+            plan.divide(
+                now,
+                () ->
+                    isPastHistory
+                        ? objectsBackAt(now.commitNumber())
+                        : objectsPutBackBy(now.commitNumber()),
+                later);
       }
       checkUnclaimed(plan);
       rehearse(plan, bodyFor(plan.structures(), gone::contains));
@@ -164,6 +237,9 @@ final class UndoCall {
           rehearse(plan, bodyFor(plan, links, part, parts));
         }
       }
+      hasKeptBaselines = !baselines.exist();
+      baselines.keep();
+      later.goOnPastHistory();
       int count = committed.size() + parts.size();
       for (int i = 0; i < parts.size(); i++) {
         Consumer<Tx> body = bodyFor(plan, links, parts.get(i), parts);
@@ -209,17 +285,42 @@ final class UndoCall {
     return records.stream().flatMapToLong(part -> Arrays.stream(ClientHistory.changedBy(part)));
   }
 
+  /** Those that have their earlier values, and deleted ones that exist: only an undo does that. */
+  private LongStream objectsBackAt(long now) {
+    long[] ids = ClientHistory.changedBy(record);
+    Set<Long> back = new HashSet<>();
+    Map<Long, byte @Nullable []> present = new HashMap<>();
+    reads.forEachObject(
+        now, ids, (id, copy) -> present.put(id, Undo.fingerprint(id, copy.value())));
+    Arrays.stream(record.deleted()).filter(id -> present.get(id) != null).forEach(back::add);
+    ChangeList.pairWithEarlier(
+        reads,
+        commit - 1,
+        record.written(),
+        present,
+        change -> {
+          if (Arrays.equals(Undo.fingerprint(change.id(), change.before()), change.after())) {
+            back.add(change.id());
+            if (change.before() == null) {
+              gone.add(change.id());
+            }
+          }
+        });
+    return back.stream().mapToLong(id -> id);
+  }
+
   /** A lock, which is brief, is met only by the part that it stops. */
   private void checkUnclaimed(UndoParts plan) {
     if (reads.cache().rights().isRestricted()) {
       return; // It may not list claims, and meets them as it does locks.
     }
+    Set<Long> ofStructures = plan.links().written().boxed().collect(Collectors.toSet());
     ClientClaims claims = client.transactions.claims;
     Set<Long> own = claims.list(true).stream().map(Claim::number).collect(Collectors.toSet());
     for (Claim claim : claims.list(false)) {
       if (!own.contains(claim.number()) && claim.brokenBy().isEmpty()) {
         for (long id : claims.objectsOf(claim.number())) {
-          if (plan.isPending(id)) {
+          if (plan.isPending(id) || ofStructures.contains(id)) {
             throw new LockedException(
                 "Object %d is claimed by %s, as \"%s\" (claim %d)"
                     .formatted(id, claim.holder(), claim.name(), claim.number()));

@@ -119,6 +119,9 @@ public final class LogCommand extends Subcommand {
       }
       if (until != null) {
         newest = Math.min(newest, until.commitIn(history));
+        if (id == 0 && newest > 0 && after < 0 && keptFrom(history, newest - 1) >= newest) {
+          throw tooOld(newest);
+        }
       }
       if (id == 0 && author != null) {
         printByAuthor(history, after, newest, most);
@@ -147,6 +150,10 @@ public final class LogCommand extends Subcommand {
       }
     }
     return Math.max(wanted, history.oldest());
+  }
+
+  private static SnapshotTooOldException tooOld(long commit) {
+    return new SnapshotTooOldException("The history no longer reaches back to commit " + commit);
   }
 
   private void printCommits(History history, long after, long newest) {
@@ -184,6 +191,9 @@ public final class LogCommand extends Subcommand {
     Iterator<History.Revision> versions =
         history.versions(id).dropWhile(version -> version.number() > newest).iterator();
     if (!versions.hasNext()) {
+      if (until != null && newest < keptFrom(history, newest)) {
+        throw tooOld(newest);
+      }
       throw new CommandException(
           "Object "
               + id

@@ -205,10 +205,13 @@ public final class Undo {
     return !roots.isEmpty();
   }
 
-  /** The objects that the commit wrote, and the indexes whose entries it changed. */
+  /** The objects that the commit wrote, and the indexes and sums that it changed. */
   public LongStream written() {
-    return LongStream.concat(
-        Arrays.stream(ids), indexes.stream().mapToLong(difference -> difference.index.root()));
+    return Stream.of(
+            Arrays.stream(ids),
+            indexes.stream().mapToLong(difference -> difference.index.root()),
+            additions.stream().mapToLong(sum -> sum.id))
+        .flatMapToLong(each -> each);
   }
 
   /** Tells of each root and entry that the commit changed what it led to before and after, or 0. */

@@ -84,6 +84,14 @@ public final class UndoLog {
     return end;
   }
 
+  /** Goes on where the history begins, and tells whether that is further. */
+  public boolean skipDropped() {
+    long read = end;
+    horizon = log.oldest();
+    end = Math.max(end, horizon);
+    return end > read;
+  }
+
   /** The state after the commits read so far. It knows of these, and of all that bear on them. */
   public InForce about(Collection<Long> commits) {
     InForce state = new InForce();
