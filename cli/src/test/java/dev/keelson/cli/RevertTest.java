@@ -259,6 +259,49 @@ class RevertTest {
   }
 
   @Test
+  void soIsOneOfAnEntryOrARoot() {
+    Root<Ref<Part>> cover = Root.of("cover", Part.class);
+    RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
+    script.write(
+        tx -> {
+          set.add(tx, parts.get(0));
+          tx.setRoot(cover, parts.get(0));
+        });
+    List<Long> later =
+        List.of(
+            ann.write(tx -> tx.setRoot(cover, parts.get(1))),
+            ann.write(tx -> tx.setRoot(cover, parts.get(0))),
+            ann.write(tx -> set.remove(tx, parts.get(0))),
+            ann.write(tx -> set.add(tx, parts.get(0))));
+
+    revert("--apply").failsWith("root \"cover\", ");
+    later.reversed().forEach(ann.history()::undo);
+    ann.write(tx -> set.add(tx, parts.get(2)));
+    revert("--apply").succeeds();
+    assertThat(ann.<List<Ref<Part>>>read(view -> set.stream(view).toList()))
+        .containsExactly(parts.get(2));
+  }
+
+  @Test
+  @ExpectedToFail(value = "An undo compares entries by value", withExceptions = WorkUndone.class)
+  void anUndoLeavesAnEntryThatAColleagueHasRemovedAndAddedAgain() {
+    RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
+    long commit = script.write(tx -> set.add(tx, parts.get(0)));
+    ann.write(tx -> set.remove(tx, parts.get(0)));
+    ann.write(tx -> set.add(tx, parts.get(0)));
+
+    keelson("undo", commit, cluster);
+
+    if (!ann.<Boolean>read(view -> set.contains(view, parts.get(0)))) {
+      throw new WorkUndone();
+    }
+  }
+
+  static final class WorkUndone extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
   void aSumThatAColleagueWorkedOutFromTheAuthorsValueIsAConflict() {
     setKg(script, parts.get(0), 5);
     ann.write(

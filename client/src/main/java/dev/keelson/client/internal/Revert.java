@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.InForce;
+import dev.keelson.client.internal.undo.LaterLinks;
 import dev.keelson.client.internal.undo.SumNotes;
 import dev.keelson.client.internal.undo.UndoEvidence;
 import dev.keelson.client.internal.undo.UndoLog;
@@ -57,6 +58,7 @@ public final class Revert {
   private final BiConsumer<Long, Change> listener;
   private final RevertReader reader;
   private final RevertReferences references;
+  private final LaterLinks links;
   private final UndoEvidence evidence;
   private final UndoLog log;
 
@@ -86,6 +88,7 @@ public final class Revert {
     this.listener = listener;
     reader = new RevertReader(reads, threads);
     references = new RevertReferences(reads);
+    links = new LaterLinks(reads);
     evidence = ClientHistory.evidence(reads);
     CommitLogReader records = new CommitLogReader(reads);
     reads.checkHappened(start);
@@ -160,6 +163,9 @@ public final class Revert {
 
       List<Long> asked = new ArrayList<>(ofAuthor);
       asked.addAll(tellOfWrites());
+      List<Long> ofLinks = othersThatWroteItsLinks();
+      links.read(ofLinks);
+      asked.addAll(ofLinks);
       InForce then = log.about(asked);
       if (!commits.isEmpty()) {
         then.add(present + 1, undoes());
@@ -219,6 +225,9 @@ public final class Revert {
       Tx tx = (Tx) transaction;
       tx.prefetch(newestFirst.stream().flatMapToLong(step -> step.undo().written()).toArray());
       Set<Long> tidied = new HashSet<>(references.absentOfCreated(tx, newestFirst));
+      for (Step step : newestFirst) {
+        links.check(step.commit(), step.undo(), later -> fateOf(later) == Fate.STANDS);
+      }
       SumNotes notes = new SumNotes(tx);
       newestFirst.forEach(
           step -> evidence.checkNotes(step.commit(), step.undo().sumsThatNoteIt(tx), state));
@@ -258,6 +267,16 @@ public final class Revert {
           newestFirst.stream()
               .flatMap(step -> step.undo().sumsAddedTo().stream())
               .mapToLong(id -> id));
+    }
+
+    private List<Long> othersThatWroteItsLinks() {
+      Set<Long> holders = new HashSet<>();
+      newestFirst.forEach(step -> holders.addAll(step.undo().holdersOfLinks()));
+      return writers.entrySet().stream()
+          .filter(each -> !steps.containsKey(each.getKey()))
+          .filter(each -> Arrays.stream(each.getValue()).anyMatch(holders::contains))
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     /** Returns all the commits that wrote its objects. */

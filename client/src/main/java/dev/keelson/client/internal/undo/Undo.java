@@ -26,6 +26,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -65,6 +66,7 @@ public final class Undo {
   private final long commit;
   private final long[] ids;
   private final List<RootChange> roots = new ArrayList<>();
+  private final List<Long> holdersOfLinks = new ArrayList<>();
   private final TableChanges tables;
   private final List<History.Change> objects = new ArrayList<>();
 
@@ -102,10 +104,12 @@ public final class Undo {
     List<History.Change> ofTables = new ArrayList<>();
     for (History.Change change : changes) {
       if (!BaseView.isObject(change.id())) {
+        holdersOfLinks.add(change.id());
         addRoots(rootsIn(change.before()), rootsIn(change.after()));
       } else if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
         ofTables.add(change);
       } else if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
+        holdersOfLinks.add(change.id());
         nodes.add(change);
       } else {
         (isOfSum(change) ? sums : objects).add(change);
@@ -220,6 +224,21 @@ public final class Undo {
     for (EntryDifference index : indexes) {
       index.after().forEach((key, id) -> each.accept(orZero(index.before().get(key)), id));
     }
+  }
+
+  /** The roots and entries that the commit changed, each with what it then led to, or 0. */
+  Map<Link, Long> linksAsLeft() {
+    Map<Link, Long> links = new LinkedHashMap<>();
+    roots.forEach(root -> links.put(new Link.Root(root.name), orZero(root.after)));
+    for (EntryDifference each : indexes) {
+      each.after().forEach((key, id) -> links.put(new Link.Key(each.index, key), id));
+    }
+    return links;
+  }
+
+  /** The buckets of roots and the nodes of indexes and sets that the commit wrote. */
+  public List<Long> holdersOfLinks() {
+    return holdersOfLinks;
   }
 
   private static long orZero(@Nullable Long id) {
