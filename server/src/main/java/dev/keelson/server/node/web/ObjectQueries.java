@@ -79,10 +79,12 @@ final class ObjectQueries {
     result.put(
         "earlier", !isKept ? "expired" : versions.size() < VERSIONS_AT_ONCE ? "none" : "more");
     ArrayNode rows = result.putArray("versions");
+    long last = commit;
     for (Version version : versions) {
       // The oldest that is kept may have been written before the history begins.
-      ObjectNode row =
-          describe(rows, version).put("readableAt", Math.max(version.number(), earliest));
+      long readableAt = version.number() < earliest ? last : version.number();
+      ObjectNode row = describe(rows, version).put("readableAt", readableAt);
+      last = version.number() - 1;
       if (commits.get(version.number()) instanceof CommitRecord made) {
         row.put("millis", made.millis())
             .put("author", made.author())
