@@ -1,5 +1,6 @@
 package dev.keelson.protocol;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,9 @@ public record Areas(List<Area> all) {
 
   public record Grant(String group, Right right) {}
 
+  /** Taking a right away leaves a group's own grant in an area at this, at most. */
+  public record Withdrawal(String area, Grant left) {}
+
   /** One of an area's shards, and the newest commit when it was opened. */
   public record Shard(int number, long openedAt) {}
 
@@ -43,6 +47,15 @@ public record Areas(List<Area> all) {
           .filter(grant -> grant.group.equals(group) || grant.group.equals(EVERYONE))
           .map(Grant::right)
           .max(Comparator.naturalOrder())
+          .orElse(Right.NONE);
+    }
+
+    /** What the group has been granted by name, whatever everyone has. */
+    public Right ownRightOf(String group) {
+      return grants.stream()
+          .filter(grant -> grant.group.equals(group))
+          .map(Grant::right)
+          .findAny()
           .orElse(Right.NONE);
     }
 
@@ -73,6 +86,32 @@ public record Areas(List<Area> all) {
 
   public Optional<Area> named(String name) {
     return all.stream().filter(area -> area.name.equals(name)).findFirst();
+  }
+
+  /** Whether a group has more than this withdrawal leaves it. */
+  public boolean lack(Withdrawal withdrawal) {
+    return named(withdrawal.area)
+        .filter(area -> area.ownRightOf(withdrawal.left.group).compareTo(withdrawal.left.right) > 0)
+        .isPresent();
+  }
+
+  /** What would leave no group with more than it has there, in the areas that both have. */
+  public List<Withdrawal> withdrawalsDownTo(Areas other) {
+    List<Withdrawal> found = new ArrayList<>();
+    for (Area area : all) {
+      if (other.named(area.name).orElse(null) instanceof Area there) {
+        for (Grant grant : area.grants) {
+          found.add(new Withdrawal(area.name, new Grant(grant.group, there.rightOf(grant.group))));
+        }
+      }
+    }
+    return found.stream().filter(this::lack).toList();
+  }
+
+  /** Whether these have an area or a right that the others lack. */
+  public boolean exceed(Areas other) {
+    return all.stream().anyMatch(area -> other.named(area.name).isEmpty())
+        || !withdrawalsDownTo(other).isEmpty();
   }
 
   /** With this area in place of any that has its name. */

@@ -268,6 +268,15 @@ public sealed interface Reply {
   }
 
   /**
+   * The areas in a node's own log.
+   *
+   * @param restored those that a rehearsal's restore left. None in a live database
+   */
+  @Tag(231)
+  @Since(FormatVersion.V0_8)
+  record OwnRights(Areas areas, Areas restored) implements Reply {}
+
+  /**
    * Every commit from this one on can be read, and the log holds those after it.
    *
    * @param millis a time by which this commit had been made, or {@link Long#MAX_VALUE}

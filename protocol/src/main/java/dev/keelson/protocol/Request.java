@@ -599,6 +599,19 @@ public sealed interface Request {
     @Tag(36)
     record DescribeOwn() implements Local {}
 
+    /** Answered {@link Reply.OwnRights}. */
+    @Tag(233)
+    @Since(FormatVersion.V0_8)
+    record DescribeRights() implements Local {}
+
+    /**
+     * Has this node open no session for these names and groups until its ledger has their
+     * revocations and withdrawals, which a take-over is about to lose and repeat.
+     */
+    @Tag(234)
+    @Since(FormatVersion.V0_8)
+    record KeepOut(List<String> names, List<Areas.Withdrawal> withdrawals) implements Local {}
+
     /**
      * Prepares this node to {@link Retire}. It proposes nothing as a leader until it is resumed or
      * restarted, and serves reads as before.

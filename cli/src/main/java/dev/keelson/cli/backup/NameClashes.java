@@ -54,6 +54,22 @@ public final class NameClashes {
   }
 
   /**
+   * The clients among the names that a cluster with another authority has revoked. Both may trust a
+   * third, now or later. Nodes and the first admin are named alike under every authority.
+   */
+  public static List<String> toRevokeUnderAnotherAuthority(
+      List<String> revoked, Reply.Described target, @Nullable Path credentials) throws IOException {
+    if (credentials == null) {
+      return List.of();
+    }
+    String own = Credentials.subjectOf(Credentials.load(credentials).certificate()).name();
+    return revoked.stream()
+        .filter(name -> !ClusterFolder.isNodeName(name) && !name.equals(own))
+        .filter(name -> !target.revoked().contains(name))
+        .toList();
+  }
+
+  /**
    * Refuses a target that goes by a name which the original has ruled out.
    *
    * @param source where the names come from, as the start of a sentence

@@ -113,7 +113,10 @@ public final class Restore {
         boolean sameAuthority = hasSameAuthority(target, cluster.credentials());
         Set<String> revocations =
             new LinkedHashSet<>(
-                sameAuthority ? revocationsFor(target, cluster.credentials()) : List.of());
+                sameAuthority
+                    ? revocationsFor(target, cluster.credentials())
+                    : NameClashes.toRevokeUnderAnotherAuthority(
+                        contents().revoked(), target, cluster.credentials()));
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         begin(admin, Original.sourceOf(contents().preamble(), sameAuthority));
         revocations.forEach(admin::revoke);
@@ -245,7 +248,7 @@ public final class Restore {
         .toList();
   }
 
-  /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */
+  /** The backup's nodes mean nothing to another authority. Only a new one starts with node 1. */
   private boolean hasSameAuthority(Reply.Described target, @Nullable Path credentials)
       throws IOException {
     return Collections.min(target.nodes()) != 1

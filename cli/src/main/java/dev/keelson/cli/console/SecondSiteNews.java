@@ -17,9 +17,20 @@ public final class SecondSiteNews {
 
   private SecondSiteNews() {}
 
-  public static void ofRevocation(ClientOptions cluster, PrintWriter out) {
-    report(
-        cluster, out, () -> true, "A take-over could undo it, so revoke the name again after one.");
+  /** Fails unless a revocation or a withdrawal would outlast the loss of the main site. */
+  public static void require(ClientOptions cluster, PrintWriter out) {
+    try (AdminClient admin = AdminClient.connect(cluster.withTimeout(patienceOf(cluster)))) {
+      if (!admin.describe().mirrors().isEmpty() && admin.awaitSecondSite()) {
+        out.println("The second site has it too.");
+      }
+    } catch (KeelsonException e) {
+      throw new CommandException(
+          "That is in force, but the second site has not confirmed it. Run this again when it answers. A take-over before then repeats it only from the cluster's folder.");
+    }
+  }
+
+  private static Duration patienceOf(ClientOptions cluster) {
+    return Collections.min(List.of(cluster.timeout(), PATIENCE));
   }
 
   public static void ofGrant(ClientOptions cluster, PrintWriter out) {
@@ -37,8 +48,7 @@ public final class SecondSiteNews {
 
   private static void report(
       ClientOptions cluster, PrintWriter out, BooleanSupplier isComplete, String risk) {
-    Duration patience = Collections.min(List.of(cluster.timeout(), PATIENCE));
-    try (AdminClient admin = AdminClient.connect(cluster.withTimeout(patience))) {
+    try (AdminClient admin = AdminClient.connect(cluster.withTimeout(patienceOf(cluster)))) {
       if (!admin.awaitSecondSite()) {
         return;
       } else if (isComplete.getAsBoolean()) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * authority/   the certificate authority, the database's identity, the names that were issued and
- *              revoked, the node numbers and addresses that other clusters with this authority
+ *              revoked, the rights that were taken away, the node numbers and addresses that other clusters with this authority
  *              have taken, their promotions, and the paths of the folders that the authority came
  *              through
  * admin/       the first operator's credentials
@@ -110,7 +110,7 @@ public record ClusterFolder(Path path) {
   }
 
   /** This folder, and those that its authority came through, if they are still where they were. */
-  private List<ClusterFolder> withForerunners() throws IOException {
+  List<ClusterFolder> withForerunners() throws IOException {
     return Stream.concat(Stream.of(this), forerunners().stream().filter(ClusterFolder::isReadable))
         .toList();
   }
@@ -489,7 +489,7 @@ public record ClusterFolder(Path path) {
     return (isNodeName(name) ? revoked() : sharedLines(ClusterFolder::revokedFile)).contains(name);
   }
 
-  private static List<String> lines(Path file) throws IOException {
+  static List<String> lines(Path file) throws IOException {
     return FileFacts.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
@@ -629,6 +629,10 @@ public record ClusterFolder(Path path) {
 
   private Path kinFile() {
     return authorityFolder().resolve("kin");
+  }
+
+  Path withdrawalsFile() {
+    return authorityFolder().resolve("withdrawals");
   }
 
   private Path revokedFile() {

@@ -295,6 +295,16 @@ public final class AdminClient implements Admin {
     return Caller.expect(ask(address, new Request.Admin.DescribeOwn(), onNode), Reply.OwnLog.class);
   }
 
+  /** The areas in one node's log. It needs no quorum. */
+  public Reply.OwnRights rightsAt(String address) {
+    return Caller.expect(ask(address, new Request.Admin.DescribeRights()), Reply.OwnRights.class);
+  }
+
+  /** See {@link Request.Admin.KeepOut}. */
+  public void keepOut(String address, List<String> names, List<Areas.Withdrawal> withdrawals) {
+    Caller.expect(ask(address, new Request.Admin.KeepOut(names, withdrawals)), Reply.Done.class);
+  }
+
   public void addMirror(int node, String address, String zone) {
     change(new Request.Admin.AddMirror(node, address, zone));
   }

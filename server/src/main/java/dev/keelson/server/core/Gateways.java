@@ -283,6 +283,11 @@ final class Gateways implements LedgerView.Listener {
         case ToCore.TakeOver(long call, String admin, Request.Admin.OfTakeOver step) ->
             mirroring.carryOut(admin, step, reply -> answer(call, reply));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
+        case ToCore.DescribeRights(long call) -> answer(call, localAdmin.describeRights());
+        case ToCore.KeepOut(long call, Request.Admin.KeepOut request) -> {
+          publish(new ToGateway.KeepOut(request));
+          answer(call, Reply.DONE);
+        }
         case ToCore.Suspend(long call, String admin, Request.Admin.Suspend request) ->
             answer(call, localAdmin.suspend(admin, request));
         case ToCore.Resume(long call, long successor) -> answer(call, localAdmin.resume(successor));

@@ -121,6 +121,11 @@ final class LocalAdmin {
             : Source.NONE);
   }
 
+  Reply describeRights() {
+    Ledger whole = ledgerOfWholeLog();
+    return new Reply.OwnRights(whole.areas(), whole.restoredAreas());
+  }
+
   Reply describe() {
     Ledger whole = ledgerOfWholeLog();
     return new Reply.OwnLog(

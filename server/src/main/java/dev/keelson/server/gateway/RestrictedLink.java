@@ -107,6 +107,7 @@ final class RestrictedLink implements ClientLink {
           Reply.Pins _,
           Reply.Identity _,
           Reply.OwnLog _,
+          Reply.OwnRights _,
           Reply.Mirror _,
           Reply.SiteReport _ ->
           denial();

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
+  final KeptOut keptOut = new KeptOut();
   private final LedgerView feed;
   private final Sessions sessions;
   private final RevocationDoubt doubt;
@@ -122,6 +123,7 @@ final class Revocations {
 
   /** Acts on new revocations. It must run before a later commit reaches any session. */
   void catchUp() {
+    keptOut.forgetWhatIsIn(feed.ledger());
     if (feed.ledger().revoked().size() == seen) {
       return;
     }

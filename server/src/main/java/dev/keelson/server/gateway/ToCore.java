@@ -30,6 +30,10 @@ public sealed interface ToCore {
   /** Answered {@link PeerMessage.CommitResult}. */
   record DescribeOwn(long call) implements ToCore {}
 
+  record DescribeRights(long call) implements ToCore {}
+
+  record KeepOut(long call, Request.Admin.KeepOut request) implements ToCore {}
+
   /** Answered {@link PeerMessage.CommitResult}. */
   record AskCut(long call) implements ToCore {}
 

@@ -106,7 +106,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
       @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
       @Since(FormatVersion.V0_7) List<TakeOver> takeOvers,
-      @Since(FormatVersion.V0_7) Areas areas) {
+      @Since(FormatVersion.V0_7) Areas areas,
+      @Since(FormatVersion.V0_8) Areas restoredAreas) {
 
     public FormatVersion version() {
       return releases.version();
@@ -136,6 +137,7 @@ public final class Ledger {
           false,
           List.of(),
           List.of(),
+          Areas.NONE,
           Areas.NONE);
     }
   }
@@ -156,6 +158,7 @@ public final class Ledger {
   private List<SiteAddress> sites;
   private List<TakeOver> takeOvers;
   private Areas areas;
+  private Areas restoredAreas;
 
   /** By group, worked out from the areas when first asked for. */
   private final Map<String, Rights> rights = new HashMap<>();
@@ -195,6 +198,7 @@ public final class Ledger {
     sites = List.copyOf(image.sites);
     takeOvers = List.copyOf(image.takeOvers);
     areas = image.areas;
+    restoredAreas = image.restoredAreas;
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -276,7 +280,8 @@ public final class Ledger {
         rehearsalChangedBaselines,
         droppedByRehearsal(),
         takeOvers,
-        areas);
+        areas,
+        restoredAreas);
   }
 
   private List<String> revokedAndMarks() {
@@ -555,6 +560,20 @@ public final class Ledger {
     return rehearsalChangedBaselines;
   }
 
+  /** The same, or it has made an area or given a right. None of those takes a commit. */
+  public boolean rehearsalChangedWithoutCommit() {
+    return rehearsalChangedBaselines || (notesRestoredAreas() && areas.exceed(restoredAreas));
+  }
+
+  /** The areas as a rehearsal's restore left them. None once it is promoted. */
+  public Areas restoredAreas() {
+    return restoredAreas;
+  }
+
+  private boolean notesRestoredAreas() {
+    return unpromoted && !restoring && version().includes(FormatVersion.V0_8);
+  }
+
   /** The baselines of its backup that it has dropped as a rehearsal. None once it is promoted. */
   public List<Reply.Baselines.Entry> droppedByRehearsal() {
     return List.copyOf(droppedByRehearsal);
@@ -728,6 +747,7 @@ public final class Ledger {
         if (!claimsHadGroups && version().includes(FormatVersion.V0_8)) {
           claims.assignGroups(clients.groupsByName());
           endWhatRightsForbid();
+          restoredAreas = notesRestoredAreas() ? areas : Areas.NONE;
         }
         rehearsalChangedBaselines |= notesBaselineChanges() && !history.hasJustRestoredBaselines();
       }
@@ -739,7 +759,11 @@ public final class Ledger {
         if (history.hasHorizon()) {
           history.raise(restoredAt, timeMillis);
         }
+        boolean ends = restoring && !begins;
         restoring = begins;
+        if (ends && notesRestoredAreas()) {
+          restoredAreas = areas;
+        }
         if (begins) {
           forgetClients();
         }
@@ -752,6 +776,7 @@ public final class Ledger {
         unpromoted = false;
         rehearsalChangedBaselines = false;
         droppedByRehearsal.clear();
+        restoredAreas = Areas.NONE;
         forgetClients();
       }
       case Command.SkipTo skip -> {

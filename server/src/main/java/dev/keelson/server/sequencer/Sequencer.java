@@ -532,7 +532,7 @@ final class Sequencer {
       if (!request.source().isEmpty() && !request.source().equals(ledger.source())) {
         return otherPromotion();
       } else if (ledger.commitNumber() != request.commitNumber()
-          || (request.sameBaselines() && ledger.rehearsalChangedBaselines())) {
+          || (request.sameBaselines() && ledger.rehearsalChangedWithoutCommit())) {
         return new Refused(
             Reason.INVALID,
             "The rehearsal has changed since its restore. Restore into a new cluster, or run"

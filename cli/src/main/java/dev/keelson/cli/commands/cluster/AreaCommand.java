@@ -1,13 +1,19 @@
 package dev.keelson.cli.commands.cluster;
 
+import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.commands.data.CopyCommand;
 import dev.keelson.cli.console.SecondSiteNews;
 import dev.keelson.cli.console.TextTable;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Reply;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -61,9 +67,13 @@ public final class AreaCommand {
           """
 
           Taking a right away ends the group's sessions. Its clients connect again, and erase what
-          they have cached and may no longer read. Their unsaved edits stay.""")
+          they have cached and may no longer read. Their unsaved edits stay.
+
+          Like a revocation, that is noted in --folder and passed on to rehearsals, so that no
+          restore or take-over undoes it. It fails until a second site has confirmed it.""")
   static final class Grant extends Subcommand {
     @Mixin ConnectionOptions connection;
+    @Mixin FolderOption folder;
 
     @Parameters(index = "0", paramLabel = "AREA", description = "As `area list` shows it.")
     String area;
@@ -78,20 +88,35 @@ public final class AreaCommand {
     Areas.Right right;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
       ClientOptions options = connection.clientOptions();
+      var change = new Areas.Withdrawal(area, new Areas.Grant(group, right));
+      Reply.Described database;
+      boolean withdraws;
       try (AdminClient admin = AdminClient.connect(options)) {
-        Areas.Area before = admin.describe().scope().areas().named(area).orElse(null);
-        if (right == Areas.Right.NONE
-            && before != null
-            && before.grants().stream().noneMatch(grant -> grant.group().equals(group))) {
+        database = admin.describe();
+        Areas before = database.scope().areas();
+        List<ClusterFolder> notes = foldersForNotes(options, database);
+        boolean isNoted = false;
+        for (ClusterFolder one : notes) {
+          isNoted |= WithdrawalNotes.mention(one, area, group);
+        }
+        boolean lowers = before.lack(change);
+        boolean raises =
+            before.named(area).stream().anyMatch(old -> right.compareTo(old.ownRightOf(group)) > 0);
+        // A withdrawal that was interrupted or not confirmed is run again.
+        withdraws = !raises && right != Areas.Right.WRITE;
+        if (right == Areas.Right.NONE && !lowers && !isNoted && before.named(area).isPresent()) {
           throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
         }
-        admin.grant(area, new Areas.Grant(group, right));
-        if (before != null
-            && right != Areas.Right.NONE
-            && right.compareTo(before.rightOf(group)) >= 0
-            && !admin.describe().rehearsal()) {
+        if (lowers) {
+          note(notes, change); // First, since the main site may be lost before it answers.
+        }
+        admin.grant(area, change.left());
+        if (isNoted || withdraws) {
+          note(notes, change);
+        }
+        if (!lowers && right != Areas.Right.NONE && !database.rehearsal()) {
           admin.showRootsIn(area);
         }
         Areas.Right now = admin.describe().scope().areas().named(area).orElseThrow().rightOf(group);
@@ -99,9 +124,39 @@ public final class AreaCommand {
         if (now.compareTo(right) > 0) {
           out().println("That is because everyone has it.");
         }
+        if (withdraws && notes.isEmpty() && options.credentials() != null) {
+          out()
+              .println(
+                  "It is not noted in the cluster's folder, so a restore may undo it. Give that as --folder.");
+        }
       }
-      SecondSiteNews.ofGrant(options, out());
+      if (!withdraws) {
+        SecondSiteNews.ofGrant(options, out());
+        return 0;
+      } else if (!database.rehearsal()) {
+        Rehearsals.withdraw(change, database, options, folder.get(), out());
+      }
+      SecondSiteNews.require(options, out());
       return 0;
+    }
+
+    private static void note(List<ClusterFolder> folders, Areas.Withdrawal change)
+        throws IOException {
+      for (ClusterFolder one : folders) {
+        WithdrawalNotes.add(one, change);
+      }
+    }
+
+    /** The database's own, and its originals' unless it is a rehearsal. */
+    private List<ClusterFolder> foldersForNotes(ClientOptions options, Reply.Described database)
+        throws IOException {
+      List<Long> databases = new ArrayList<>(List.of(database.identity()));
+      if (!database.rehearsal()) {
+        databases.addAll(Original.databasesIn(database.source()));
+      }
+      return WithdrawalNotes.foldersOf(databases, folder.get(), options.credentials()).stream()
+          .filter(ClusterFolder::isWritable)
+          .toList();
     }
   }
 

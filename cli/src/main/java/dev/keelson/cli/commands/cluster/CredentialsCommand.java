@@ -277,6 +277,7 @@ public final class CredentialsCommand {
       for (String one : name == null ? newlyNoted(options, own) : List.of(name)) {
         revokeOne(one, options, own);
       }
+      SecondSiteNews.require(options, out());
       return 0;
     }
 
@@ -333,7 +334,6 @@ public final class CredentialsCommand {
             .println(
                 "That shuts out a workstation's key. If it is a node's, revoke the node's name.");
       }
-      SecondSiteNews.ofRevocation(options, out());
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");
       }

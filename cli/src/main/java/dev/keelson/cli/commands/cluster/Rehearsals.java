@@ -9,6 +9,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
@@ -20,25 +21,68 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a live database's revocation on to its rehearsals, which keep only what is in their own
- * logs.
+ * Passes a live database's revocation or withdrawal on to its rehearsals, which keep only what is
+ * in their own logs.
  */
 final class Rehearsals {
   private record Probe(String address, Reply.@Nullable OwnLog log) {}
 
   private Rehearsals() {}
 
-  /** Asks where the folders know of related clusters. It fails if a rehearsal keeps the name. */
+  /** What is passed on, and the words for it. */
+  private record Deed(Consumer<AdminClient> action, String order, String done, String failure) {}
+
   static void revoke(
       String name,
       Reply.Described live,
       ClientOptions cluster,
       ClusterFolder given,
       PrintWriter out)
+      throws IOException {
+    Consumer<AdminClient> action =
+        rehearsal -> {
+          if (ClusterFolder.nodeNumbers(Stream.of(name))
+              .anyMatch(rehearsal.describe().nodes()::contains)) {
+            throw new IllegalArgumentException("one of its own nodes has that name");
+          }
+          rehearsal.revoke(name);
+        };
+    String failure =
+        "The name may still use the rehearsal at %s. Revoke it there with --rehearsal.";
+    passOn(new Deed(action, "revoke the name", "Revoked it", failure), live, cluster, given, out);
+  }
+
+  static void withdraw(
+      Areas.Withdrawal withdrawal,
+      Reply.Described live,
+      ClientOptions cluster,
+      ClusterFolder given,
+      PrintWriter out)
+      throws IOException {
+    Consumer<AdminClient> action =
+        rehearsal -> {
+          if (rehearsal.describe().scope().areas().lack(withdrawal)) {
+            rehearsal.grant(withdrawal.area(), withdrawal.left());
+          }
+        };
+    String failure =
+        "The rehearsal at %s still has the right. Take it away there with --rehearsal.";
+    passOn(
+        new Deed(action, "take the right away", "It is taken away", failure),
+        live,
+        cluster,
+        given,
+        out);
+  }
+
+  /** Asks where the folders know of related clusters. It fails if a rehearsal refuses. */
+  private static void passOn(
+      Deed deed, Reply.Described live, ClientOptions cluster, ClusterFolder given, PrintWriter out)
       throws IOException {
     Set<String> addresses = new LinkedHashSet<>();
     for (ClusterFolder folder : given.issuersOf(cluster.credentials())) {
@@ -63,8 +107,8 @@ final class Rehearsals {
     }
     if (!silent.isEmpty()) {
       out.printf(
-          "No answer came from %s. If a rehearsal is kept there, revoke the name in it too.%n",
-          printable(String.join(", ", silent)));
+          "No answer came from %s. If a rehearsal is kept there, %s in it too.%n",
+          printable(String.join(", ", silent)), deed.order);
     }
     List<String> failures = new ArrayList<>();
     for (List<String> nodes : rehearsals.values()) {
@@ -72,24 +116,18 @@ final class Rehearsals {
       try (AdminClient rehearsal = AdminClient.connect(at(nodes, options))) {
         if (!Waiting.until(StatusPoll.PATIENCE, () -> showsStatus(rehearsal, nodes))) {
           out.printf(
-              "The rehearsal at %s takes only its own credentials just now. With those, revoke the name there too.%n",
-              printable(where));
-          continue;
-        } else if (ClusterFolder.nodeNumbers(Stream.of(name))
-            .anyMatch(rehearsal.describe().nodes()::contains)) {
-          failures.add(where + " (one of its own nodes has that name)");
+              "The rehearsal at %s takes only its own credentials just now. With those, %s there too.%n",
+              printable(where), deed.order);
           continue;
         }
-        rehearsal.revoke(name);
-        out.printf("Revoked it in the rehearsal at %s too.%n", printable(where));
+        deed.action.accept(rehearsal);
+        out.printf("%s in the rehearsal at %s too.%n", deed.done, printable(where));
       } catch (KeelsonException | IllegalArgumentException e) {
         failures.add("%s (%s)".formatted(where, e.getMessage()));
       }
     }
     if (!failures.isEmpty()) {
-      throw new CommandException(
-          "The name may still use the rehearsal at %s. Revoke it there with --rehearsal."
-              .formatted(String.join("; ", failures)));
+      throw new CommandException(deed.failure.formatted(String.join("; ", failures)));
     }
   }
 

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 
         It first retires every node of the original that it reaches: they stop, and never
         start again. This cannot be undone. Give the original's --folder, so that the names
-        that it has revoked stay out.
+        that it has revoked stay out, and the rights that it has taken away stay away.
 
         It ends the rehearsal's sessions, locks and claims. A retired node keeps its data,
         which `salvage` can read. What you revoked in the rehearsal is recorded only in the
@@ -55,8 +55,8 @@ import picocli.CommandLine.Option;
 
         Nodes' certificates from before 0.6.0 must be renewed.
 
-        It takes over the names that the nodes reached have revoked, and revokes the original's
-        nodes.
+        It takes over the names that the nodes reached have revoked, leaves no group a right that
+        it has lost there, and revokes the original's nodes.
 
         It suspends the original's commits, checks again, and only then retires any node. A
         refusal resumes them. If the command is interrupted, run it again: the nodes retired so
@@ -115,7 +115,7 @@ public final class PromoteCommand extends Subcommand {
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       // All that can refuse the promotion comes before the original is retired.
-      RestoredNames.share(cluster, folder, 0, List.of());
+      RestoredNames.share(cluster, folder, 0, List.of(), out);
       Reply.Described target = admin.describe();
       if (target.restoring()) {
         throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
@@ -146,7 +146,7 @@ public final class PromoteCommand extends Subcommand {
           Original.inWords(target.source()));
       var _ = admin.database().history().newest(); // The gateway then knows of the promotion.
       Siblings.note(admin.describe(), folder.issuersOf(cluster.credentials()));
-      RestoredNames.share(cluster, folder, 0, List.of());
+      RestoredNames.share(cluster, folder, 0, List.of(), out);
     }
   }
 

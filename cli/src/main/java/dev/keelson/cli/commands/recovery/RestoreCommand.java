@@ -82,9 +82,9 @@ public final class RestoreCommand extends Subcommand {
     if (!restore.areas().isEmpty()) {
       out()
           .println(
-              "Groups have the rights of the backup's time. Check them with `keelson area list`.");
+              "Groups have the rights of the backup's time, less those known to be taken away. Check them with `keelson area list`.");
     }
-    RestoredNames.share(cluster, folder.get(), restore.highestNode(), restore.revoked());
+    RestoredNames.share(cluster, folder.get(), restore.highestNode(), restore.revoked(), out());
     if (promote) {
       PromoteCommand.promote(cluster, folder.get(), declared, false, out());
     } else if (result.rehearsal()) {

@@ -3,16 +3,18 @@ package dev.keelson.cli.commands.recovery;
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Brings together what a restored database and the operator's folders know of names. */
+/** Brings together what a restored database and the operator's folders know of names and rights. */
 final class RestoredNames {
   private RestoredNames() {}
 
@@ -25,7 +27,11 @@ final class RestoredNames {
    * @param inBackup the names that the original had revoked at the backup, if that is at hand
    */
   static void share(
-      ClientOptions cluster, ClusterFolder given, int highestNode, List<String> inBackup)
+      ClientOptions cluster,
+      ClusterFolder given,
+      int highestNode,
+      List<String> inBackup,
+      PrintWriter out)
       throws IOException {
     Path own = cluster.credentials();
     if (own == null) {
@@ -34,6 +40,16 @@ final class RestoredNames {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       NameClashes.toRevokeFrom(given, admin.describe(), own).forEach(admin::revoke);
       Set<String> revoked = new HashSet<>(inBackup);
+      List<ClusterFolder> originals =
+          WithdrawalNotes.foldersOf(Original.databasesIn(admin.describe().source()), given, own);
+      LostWithdrawals.repeat(LostWithdrawals.notedIn(originals), admin, out);
+      for (ClusterFolder one : originals) {
+        if (!one.hasIssued(own)) {
+          NameClashes.toRevokeUnderAnotherAuthority(one.revoked(), admin.describe(), own)
+              .forEach(admin::revoke);
+          revoked.addAll(one.revoked());
+        }
+      }
       for (ClusterFolder one : given.issuersOf(own)) {
         Reply.Described target = admin.describe();
         List<String> noted = one.revokedInFoldersOf(Original.databasesIn(target.source()));

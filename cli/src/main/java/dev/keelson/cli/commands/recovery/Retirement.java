@@ -250,7 +250,7 @@ final class Retirement {
     }
   }
 
-  /** Revokes what the rivals have revoked, as they or the rehearsal say, and their nodes. */
+  /** Repeats what the rivals have revoked and withdrawn, and revokes their nodes. */
   private void shutOut(Rivals rivals, ClusterFolder folder, AdminClient admin) throws IOException {
     Path own = cluster.credentials();
     if (own == null) {
@@ -261,6 +261,9 @@ final class Retirement {
     // Each node hears from the original by itself, and forgets when it restarts.
     successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
     NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
+    for (String address : rivals.bestInformed()) {
+      LostWithdrawals.follow(address, admin, cluster, rehearsal, out);
+    }
     List<Integer> inFolder =
         folder.hasIssued(own) && rivals.isOriginal(folder.database()) ? folder.nodes() : List.of();
     Stream.concat(rivals.nodeNumbers(), inFolder.stream())
@@ -342,7 +345,7 @@ final class Retirement {
         .forEach(node -> out.println("Gone, by your word: " + Printable.printable(node) + "."));
     if (!rivals.missing().isEmpty() && cluster.credentials() != null) {
       out.println(
-          "If only those nodes knew that a name was revoked after the backup, revoke it again.");
+          "If only those nodes knew that a name was revoked after the backup, revoke it again. The same goes for a right that was taken away.");
     }
   }
 }

@@ -116,6 +116,19 @@ final class Rivals {
         .toList();
   }
 
+  /** The live nodes that know best: a database's leader, or without one, all its nodes. */
+  List<String> bestInformed() {
+    Set<Long> led =
+        live()
+            .filter(node -> node.log().leads())
+            .map(node -> node.log().identity())
+            .collect(Collectors.toSet());
+    return live()
+        .filter(node -> node.log().leads() || !led.contains(node.log().identity()))
+        .map(Reached::address)
+        .toList();
+  }
+
   /** The names that they have revoked. What a rehearsal revokes is only a trial. */
   List<String> revoked() {
     return live()

@@ -1,6 +1,7 @@
 package dev.keelson.cli.commands.recovery;
 
 import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.ClientOptions;
@@ -12,6 +13,7 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TakeOver;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -26,12 +28,13 @@ import picocli.CommandLine.Option;
 
         Give the addresses of the second site's nodes as --cluster. Without --accept-loss it only
         says what it knows of the loss. It refuses while a quorum of the main site answers. If it
-        is interrupted, run it again.
+        is interrupted, run it again. It repeats the revocations and withdrawals that --folder notes.
 
         Make sure that the main site is down, and not just cut off. Otherwise it goes on taking
         commits, which are lost, until one of its nodes meets one of the second site.""")
 public final class TakeOverCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
 
   @Option(
       names = "--accept-loss",
@@ -46,8 +49,9 @@ public final class TakeOverCommand extends Subcommand {
   List<Integer> gone = List.of();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
+    TakeOverNotes notes = new TakeOverNotes(folder.get(), cluster.credentials(), out());
     try (AdminClient admin = AdminClient.connect(cluster)) {
       TakeOverRun run = admin.takeOver();
       run.declareGone(gone);
@@ -59,12 +63,16 @@ public final class TakeOverCommand extends Subcommand {
                 "Only nodes of the main site answer. Give the second site's addresses as --cluster.");
         case TakeOverPlan.AlreadyMain _ -> out().println("These nodes are the main site already.");
         case TakeOverPlan.Possible plan -> {
+          if (acceptsLoss) {
+            notes.announce(
+                plan.nodes().getFirst().database(), run.addressesOf(plan.nodes()), admin);
+          }
           carryOut(run, plan);
           cluster = connection.clientOptionsFor(run.addressesOf(plan.nodes()));
         }
       }
     }
-    report(cluster);
+    report(cluster, notes);
     return 0;
   }
 
@@ -109,12 +117,13 @@ public final class TakeOverCommand extends Subcommand {
   }
 
   /** Only a node of the new main site opens a session, and then only with a quorum. */
-  private void report(ClientOptions cluster) {
+  private void report(ClientOptions cluster, TakeOverNotes notes) throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
       List<TakeOver> all = admin.takeOvers();
       if (all.isEmpty()) {
         throw new CommandException("The old main site answers again. Stop it, and run this again.");
       }
+      notes.repeat(admin);
       out()
           .printf(
               "The site took over from commit %d, and commits go on from %d.%n"

@@ -1,0 +1,103 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.console.Printable;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Areas.Withdrawal;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Takes away again the rights that a restore or a take-over would bring back. */
+final class LostWithdrawals {
+  private LostWithdrawals() {}
+
+  static List<Withdrawal> notedIn(List<ClusterFolder> folders) throws IOException {
+    List<Withdrawal> noted = new ArrayList<>();
+    for (ClusterFolder folder : folders) {
+      noted.addAll(WithdrawalNotes.in(folder));
+    }
+    return noted;
+  }
+
+  /** Leaves no group more than it has at this node of the original. */
+  static void follow(
+      String address,
+      AdminClient brief,
+      ClientOptions cluster,
+      AdminClient target,
+      PrintWriter out) {
+    Areas own = target.describe().scope().areas();
+    if (own.all().stream().anyMatch(area -> !area.grants().isEmpty())) {
+      Areas there;
+      try {
+        there = areasAt(address, brief, cluster);
+      } catch (KeelsonException e) {
+        out.printf(
+            "The node at %s did not tell its rights. If only it knew that one was taken away, do that again.%n",
+            Printable.printable(address));
+        return;
+      }
+      repeat(own.withdrawalsDownTo(there), target, out);
+    }
+  }
+
+  /** What a rehearsal was granted beyond its backup stays, since only an operator keeps that. */
+  static void repeat(List<Withdrawal> withdrawals, AdminClient target, PrintWriter out) {
+    Reply.Described database = target.describe();
+    Areas areas = database.scope().areas();
+    List<Withdrawal> due = withdrawals.stream().filter(areas::lack).toList();
+    List<Withdrawal> trials = due.isEmpty() ? List.of() : trialsIn(database, target);
+    for (Withdrawal one : due) {
+      boolean isTrial =
+          trials.stream()
+              .anyMatch(
+                  trial ->
+                      trial.area().equals(one.area())
+                          && trial.left().group().equals(one.left().group()));
+      if (!isTrial && target.describe().scope().areas().lack(one)) {
+        target.grant(one.area(), one.left());
+        out.printf(
+            "The right of %s to %s had been reduced, and is again: %s.%n",
+            one.left().group(), one.area(), one.left().right().name().toLowerCase(Locale.ROOT));
+      }
+    }
+  }
+
+  private static List<Withdrawal> trialsIn(Reply.Described database, AdminClient target) {
+    if (database.rehearsal() && database.baselinesChanged()) {
+      for (String address : database.gateways()) {
+        try {
+          Reply.OwnRights rights = target.rightsAt(address);
+          return rights.areas().withdrawalsDownTo(rights.restored());
+        } catch (KeelsonException e) {
+          // Another node may answer. If none does, a trial grant goes too.
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Before cluster version 0.8, a node tells its areas only in a session. */
+  private static Areas areasAt(String address, AdminClient brief, ClientOptions cluster) {
+    try {
+      return brief.rightsAt(address).areas();
+    } catch (KeelsonException earlierRelease) {
+      ClientOptions options =
+          ClientOptions.of(address)
+              .withCredentials(cluster.credentials())
+              .withTimeout(StatusPoll.PATIENCE);
+      try (AdminClient original = AdminClient.connect(options)) {
+        return original.describe().scope().areas();
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Printable;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries over a take-over the revocations and withdrawals that the cluster's folder notes, which
+ * the second site may have missed.
+ */
+record TakeOverNotes(ClusterFolder given, @Nullable Path credentials, PrintWriter out) {
+  /** Comes before the take-over, so that those clients get no session right after it. */
+  void announce(long database, List<String> nodes, AdminClient admin) throws IOException {
+    List<ClusterFolder> folders = WithdrawalNotes.foldersOf(List.of(database), given, credentials);
+    List<String> names =
+        revokedIn(folders).stream().filter(name -> !ClusterFolder.isNodeName(name)).toList();
+    var withdrawals = LostWithdrawals.notedIn(folders);
+    if (credentials != null) {
+      var own = Credentials.load(credentials).certificate();
+      if (names.contains(Credentials.subjectOf(own).name())
+          || names.contains(Credentials.keyNameOf(own))) {
+        throw new CommandException(
+            "These credentials have been revoked. Use another admin's. Nothing was done.");
+      }
+    }
+    for (String node : names.isEmpty() && withdrawals.isEmpty() ? List.<String>of() : nodes) {
+      try {
+        admin.keepOut(node, names, withdrawals);
+      } catch (KeelsonException e) {
+        // Every workstation waits for the take-over, and a node before version 0.8 cannot do this.
+        out.printf(
+            "Until this command ends, %s may let in clients that were shut out last.%n",
+            Printable.printable(node));
+      }
+    }
+  }
+
+  void repeat(AdminClient admin) throws IOException {
+    if (credentials == null) {
+      return;
+    }
+    Reply.Described database = admin.describe();
+    List<Long> lineage = new ArrayList<>(Original.databasesIn(database.source()));
+    lineage.add(database.identity());
+    List<ClusterFolder> folders = WithdrawalNotes.foldersOf(lineage, given, credentials);
+    if (folders.isEmpty()) {
+      out.println(
+          "The cluster's folder was not found. Run this again with it as --folder, so that the last revocations and withdrawals are repeated.");
+    }
+    Set<String> names = revokedIn(folders);
+    database.revoked().forEach(names::remove);
+    for (String name : names) {
+      if (!ClusterFolder.isNodeName(name)) {
+        admin.revoke(name);
+        out.printf("Revoked %s again.%n", Printable.printable(name));
+      } else if (ClusterFolder.nodeNumbers(Stream.of(name)).allMatch(database.nodes()::contains)) {
+        out.printf("%s was revoked. Revoke it again once the site can do without it.%n", name);
+      }
+    }
+    LostWithdrawals.repeat(LostWithdrawals.notedIn(folders), admin, out);
+  }
+
+  private static Set<String> revokedIn(List<ClusterFolder> folders) throws IOException {
+    Set<String> names = new LinkedHashSet<>();
+    for (ClusterFolder folder : folders) {
+      names.addAll(folder.revoked());
+    }
+    return names;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Areas.Right;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No restore or take-over gives a group a right, or lets a name in, unasked. */
+class LastingWithdrawalsTest extends RestoreFixture {
+  private Cluster live;
+
+  @BeforeEach
+  void shareTheFerry() throws IOException {
+    live = cluster(1);
+    keelson("area", "create", "ferry", live.at()).succeeds();
+    grant(live, "yard", "write").succeeds();
+    grant(live, "dock", "write").succeeds();
+  }
+
+  @Test
+  void promotionFollowsTheOriginalsNodes() throws IOException {
+    Path file = backup(live);
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      admin.grant("ferry", new Areas.Grant("yard", Right.READ));
+    }
+    Cluster target = successor(live, addresses(1));
+
+    keelson("restore", "--promote", file, target.at()).succeeds();
+
+    assertThat(rightsIn(target)).contains("dock: write, yard: read");
+  }
+
+  @Test
+  void restoreFollowsTheOriginalsFolderOnceItsNodesAreLost() throws IOException {
+    Path file = backup(live);
+    grant(live, "yard", "none").succeeds();
+    grant(live, "dock", "none").succeeds();
+    grant(live, "dock", "write").succeeds();
+
+    assertThat(rightsIn(restored(live, file))).contains("dock: write").doesNotContain("yard");
+  }
+
+  @Test
+  void standbyIsToldOfAWithdrawalWhichIsNoTrialChange() throws IOException {
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+
+    grant(live, "yard", "none").succeeds();
+
+    live.stop();
+    Files.deleteIfExists(live.folder().path().resolve("authority", "withdrawals"));
+    keelson("promote", GONE, standby.at()).succeeds();
+    assertThat(rightsIn(standby)).contains("dock: write").doesNotContain("yard");
+  }
+
+  @Test
+  void trialGrantGoesLiveOnlyIfChangesAreKept() throws IOException {
+    Cluster target = successor(live, addresses(1));
+    keelson("restore", backup(live), target.at()).succeeds();
+    grant(target, "trial", "read", "--rehearsal").succeeds();
+    restart(target);
+
+    keelson("promote", target.at()).failsWith("--keep-changes");
+    keelson("promote", "--keep-changes", target.at()).succeeds();
+
+    assertThat(rightsIn(target)).contains("trial: read");
+  }
+
+  @Test
+  void namesStayRevokedUnderAnotherAuthority() throws IOException {
+    keelson("credentials", "revoke", "ann", "--unlisted", live.at()).succeeds();
+    Path file = backup(live);
+    keelson("credentials", "revoke", "bob", "--unlisted", live.at()).succeeds();
+    live.stop();
+    Cluster target = cluster(1);
+
+    keelson("restore", file, "--folder", live.folder().path(), target.at()).succeeds();
+
+    try (AdminClient admin = AdminClient.connect(target.options().withRehearsal(true))) {
+      assertThat(admin.describe().revoked()).containsExactlyInAnyOrder("ann", "bob");
+    }
+  }
+
+  @Test
+  void whatTheSecondSiteMissedIsNotCalledDoneAndIsRepeatedByATakeOver() throws IOException {
+    Path ann = issue(live, "ann", "ann");
+    String address = addresses(1).getFirst();
+    keelson("add-mirror", "--no-wait", address, "--folder", live.folder().path(), live.at())
+        .succeeds();
+    try (Node _ = startMirror();
+        AdminClient admin = AdminClient.connect(live.options().withTimeout(Clusters.PATIENCE))) {
+      assertThat(admin.awaitSecondSite()).isTrue();
+    }
+
+    grant(live, "yard", "none", "--timeout=3s").failsWith("has not confirmed");
+    keelson("credentials", "revoke", "ann", "--timeout=3s", live.at())
+        .failsWith("has not confirmed");
+
+    live.stop();
+    Cluster second = new Cluster(live.folder(), List.of(address), List.of());
+    try (Node _ = startMirror()) {
+      keelson("take-over", "--accept-loss", second.at()).succeeds();
+
+      assertThat(rightsIn(second)).contains("dock: write").doesNotContain("yard");
+      assertThatThrownBy(() -> connect(second.options().withCredentials(ann)))
+          .isInstanceOf(AccessDeniedException.class);
+    }
+  }
+
+  @Test
+  void announcedWithdrawalKeepsTheGroupOutUntilItIsRepeated() {
+    Path bob = scratch.resolve("bob");
+    keelson(
+            "credentials",
+            "issue",
+            "--folder",
+            live.folder().path(),
+            "--name=bob",
+            "--group=yard",
+            "--out",
+            bob)
+        .succeeds();
+    ClientOptions member = live.options().withCredentials(bob);
+    var withdrawal = new Areas.Withdrawal("ferry", new Areas.Grant("yard", Right.READ));
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      admin.keepOut(live.addresses().getFirst(), List.of(), List.of(withdrawal));
+    }
+
+    assertThatThrownBy(() -> connect(member.withTimeout(BRIEF)))
+        .isInstanceOf(UnavailableException.class);
+
+    grant(live, "yard", "read").succeeds();
+    grant(live, "yard", "write").succeeds();
+    assertThat(connect(member.withArea("ferry")).write(tx -> tx.create(VALUE))).isPositive();
+  }
+
+  private Node startMirror() {
+    return Node.start(live.folder().config(2), Tuning.forHeap(256 << 20));
+  }
+
+  private static Run grant(Cluster cluster, String... words) {
+    return keelson("area", "grant", "ferry", List.of(words), cluster.at());
+  }
+
+  private static String rightsIn(Cluster cluster) {
+    return keelson("area", "list", cluster.at()).succeeds();
+  }
+}
