@@ -1,6 +1,6 @@
 # Quick updates race, and a familiar change reserves first
 
-**This holds.** It narrows what [one definition of heat](one-heat.md) and [reservations](reservations.md) reserve.
+**This holds,** but [a race ends after four losses](../bugs/a-quick-update-raced-32-times.md). It narrows what [one definition of heat](one-heat.md) and [reservations](reservations.md) reserve.
 
 ## The problem
 

@@ -57,7 +57,14 @@ final class HeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1 2 3 4 5 6 7, 0", "1 1, 1", "1 2 3 1, 1", "1+2 2+3 3+4, 0", "1+2 3+4 2+3, 1"})
+  @CsvSource({
+    "1 2 3, 0",
+    "1 2 3 4 5 6 7, 4",
+    "1 1, 1",
+    "1 2 3 1, 1",
+    "1+2 2+3 3+4, 0",
+    "1+2 3+4 2+3, 1"
+  })
   void aQuickUpdateReservesOnceALossBringsNoNewObject(String changed, int reservations) {
     List<long[]> losses =
         Stream.of(changed.split(" "))
@@ -73,8 +80,8 @@ final class HeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"31, 0, 0", "32, 0, 1", "3, 150, 0", "4, 150, 1"})
-  void aRaceEndsAfter32LossesOrHalfASecond(int count, int lossMillis, int reservations) {
+  @CsvSource({"3, 0, 0", "4, 0, 1", "3, 150, 0", "4, 150, 1"})
+  void aRaceEndsAfterFourLosses(int count, int lossMillis, int reservations) {
     long[] read = owner.create(count);
     List<long[]> losses = Arrays.stream(read).mapToObj(id -> new long[] {id}).toList();
 

@@ -50,9 +50,7 @@ final class Reserver {
 
   private static final int DISTANT_CHANCE_LOSSES = 2;
 
-  /** A quick update's race ends after this many losses, or this long. */
-  private static final int RACE_LOSSES = 32;
-
+  /** A quick update's race ends after its chance losses, or this long. */
   private static final long RACE_NANOS = 500_000_000;
 
   /** A reservation's time runs from its grant, about this long before the body can begin. */
@@ -375,7 +373,7 @@ final class Reserver {
   }
 
   private boolean races() {
-    return losses < RACE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
+    return losses < CHANCE_LOSSES && now() - beganNanos < RACE_NANOS && !isDistant() && !isLong();
   }
 
   private boolean isHurried() {
