@@ -76,7 +76,7 @@ class AlternativesTransferTest extends RestoreFixture {
         db.update(tx -> Stream.of(1, 2, 3).map(bore -> tx.create(new Pipe(bore))).toList());
     Index<String, Pipe> tags = db.update(tx -> tx.createIndex(String.class, Pipe.class));
     try (ObjectEditingSession trial = db.alternative("trial")) {
-      pipes.forEach(pipe -> trial.write("widen", tx -> tx.put(pipe, new Pipe(50))));
+      pipes.forEach(pipe -> trial.write("widen", tx -> tx.overwrite(pipe, new Pipe(50))));
       trial.write("route", tx -> tags.put(tx, "new", tx.create(new Pipe(60))));
     }
     db.write(tx -> tx.put(pipes.get(1), new Pipe(20)));
@@ -108,7 +108,7 @@ class AlternativesTransferTest extends RestoreFixture {
     Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(1)));
     Path file = scratch.resolve("ann.work");
     try (ObjectEditingSession session = db.edit(file)) {
-      session.write("widen", tx -> tx.put(pipe, new Pipe(50)));
+      session.write("widen", tx -> tx.overwrite(pipe, new Pipe(50)));
     }
 
     Keelson restored = Keelson.of(connect(restored(original, backup(original)).options()));
@@ -363,7 +363,7 @@ class AlternativesTransferTest extends RestoreFixture {
             deck.pipes.remove(tx, pipes.get(0));
             deck.tags.put(tx, "new", pipe);
             deck.weight.add(tx, deck.weight.get(tx));
-            tx.put(deck.group, new Group(Set.of(pipe, pipes.get(2))));
+            tx.overwrite(deck.group, new Group(Set.of(pipe, pipes.get(2))));
             tx.raw().setRoot("newest", pipe.id());
           });
       trial.write(
@@ -410,7 +410,7 @@ class AlternativesTransferTest extends RestoreFixture {
     Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class, byBore));
     Ref<Pipe> first = db.update(tx -> stock.create(tx, new Pipe(1)));
     try (ObjectEditingSession trial = db.alternative("trial")) {
-      trial.write("widen", tx -> tx.put(first, new Pipe(2)));
+      trial.write("widen", tx -> tx.overwrite(first, new Pipe(2)));
       trial.write(
           "list",
           tx -> {
@@ -583,7 +583,7 @@ class AlternativesTransferTest extends RestoreFixture {
     Keelson db = Keelson.of(connect(original.options()));
     RefSet<Pipe> pipes = createPipes(db, 11_000);
     db.alternative("trial")
-        .write("widen", tx -> tx.put(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+        .write("widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
 
     assertExportIsRefused(original, "\"trial\", the edit \"widen\" has a query that stopped");
   }
@@ -616,7 +616,7 @@ class AlternativesTransferTest extends RestoreFixture {
     db.write(
         tx -> IntStream.range(0, 600).forEach(bore -> pipes.add(tx, tx.create(new Pipe(bore)))));
     db.alternative("trial")
-        .write("widen", tx -> tx.put(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+        .write("widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
 
     assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
   }

@@ -134,7 +134,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
 
     for (ObjectEditingSession each : sessions) {
       assertThat(each.<Pipe>read(view -> view.get(spare))).isEqualTo(new Pipe(2));
-      each.write("widen", tx -> tx.put(main, new Pipe(40)));
+      each.write("widen", tx -> tx.overwrite(main, new Pipe(40)));
       assertThat(each.clashes()).extracting(Clash::id).containsExactly(main.id());
     }
   }
@@ -155,9 +155,9 @@ class MemorySessionRestoreTest extends RestoreFixture {
     session.read(view -> view.get(spare));
     setBore(main, 9);
 
-    session.write("widen", tx -> tx.put(spare, new Pipe(40)));
+    session.write("widen", tx -> tx.overwrite(spare, new Pipe(40)));
     assertThat(session.clashes()).isEmpty();
-    session.write("widen", tx -> tx.put(main, new Pipe(40)));
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(40)));
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
   }
 
@@ -171,7 +171,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     assertThat(bore(main)).isOne();
 
     Pipe shown = session.read(view -> view.get(main));
-    session.write("widen", tx -> tx.put(main, new Pipe(shown.bore + 5)));
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(shown.bore + 5)));
     session.save();
     assertThat(bore(main)).isEqualTo(6);
   }
@@ -225,7 +225,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     Cluster first = successor(original, original.addresses());
     keelson("restore", "--promote", GONE, backup, first.at()).succeeds();
     assertThat(bore(main)).isOne();
-    session.write("match", tx -> tx.put(main, tx.get(spare)));
+    session.write("match", tx -> tx.overwrite(main, tx.get(spare)));
     assertThat(session.clashes()).isEmpty();
     first.stop();
     Cluster second = successor(first, first.addresses());
@@ -273,7 +273,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
         .isInstanceOf(DatabaseReplacedException.class)
         .hasMessageContaining("in doubt");
     session.discard(session.edits().getFirst());
-    session.write("widen", tx -> tx.put(main, new Pipe(4)));
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(4)));
     session.save();
     assertThat(bore(main)).isEqualTo(4);
   }
@@ -311,7 +311,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     field(shown, "mostBytes").setLong(shown, 200);
     session.read(view -> view.get(distant));
 
-    session.write("widen", tx -> tx.put(main, new Pipe(6)));
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(6)));
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
   }
 
@@ -321,7 +321,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     // New clients get pages on each shard in turn, and some shards are empty in the backup.
     for (int client = 0; client < 8; client++) {
       Ref<Pipe> late = Keelson.of(connect(original.options())).update(tx -> tx.create(new Pipe(3)));
-      session.write("widen", tx -> tx.put(late, new Pipe(4)));
+      session.write("widen", tx -> tx.overwrite(late, new Pipe(4)));
     }
     replace(original, backup);
 
@@ -360,9 +360,9 @@ class MemorySessionRestoreTest extends RestoreFixture {
     List<Ref<Pipe>> late = createOnANewShard(3);
     Path file = scratch.resolve("work");
     session = isInFile ? db.edit(file) : session;
-    session.write("drop", tx -> tx.put(late.get(0), new Pipe(4)));
-    session.write("keep", tx -> tx.put(late.get(1), new Pipe(5)));
-    session.write("read", tx -> tx.put(main, tx.get(late.get(2))));
+    session.write("drop", tx -> tx.overwrite(late.get(0), new Pipe(4)));
+    session.write("keep", tx -> tx.overwrite(late.get(1), new Pipe(5)));
+    session.write("read", tx -> tx.overwrite(main, tx.get(late.get(2))));
     Ref<Link> link = session.update("link", tx -> tx.create(new Link(late.get(1))));
     session.close();
     replace(original, backup);
@@ -393,7 +393,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     Path backup = backup(original);
     List.of(main, spare).forEach(pipe -> setBore(pipe, 10));
     session.write("delete", tx -> tx.delete(main));
-    session.write("widen", tx -> tx.put(spare, new Pipe(11)));
+    session.write("widen", tx -> tx.overwrite(spare, new Pipe(11)));
     replace(original, backup);
     db.write(tx -> tx.delete(spare));
 
@@ -418,7 +418,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
   void anEditThatReadAnObjectOfAShardThatTheBackupLacksCanBeRedone() {
     Path backup = backup(original);
     Ref<Pipe> late = createOnANewShard(1).getFirst();
-    session.write("match", tx -> tx.put(main, tx.find(late).orElse(new Pipe(9))));
+    session.write("match", tx -> tx.overwrite(main, tx.find(late).orElse(new Pipe(9))));
     replace(original, backup);
 
     session.redo(session.clashes());

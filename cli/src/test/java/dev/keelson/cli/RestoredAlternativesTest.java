@@ -47,7 +47,7 @@ class RestoredAlternativesTest extends RestoreFixture {
     spread(grams, db, Keelson.of(connect(original.options())));
     long pump = db.raw().update(tx -> tx.create(VALUE));
     try (var trial = db.alternative("trial")) {
-      trial.write("weigh", tx -> tx.raw().put(pump, new byte[(int) grams.get(tx)]));
+      trial.write("weigh", tx -> tx.raw().modify(pump, _ -> new byte[(int) grams.get(tx)]));
     }
     db.write(
         tx -> {

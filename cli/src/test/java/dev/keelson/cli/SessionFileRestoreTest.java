@@ -126,7 +126,7 @@ class SessionFileRestoreTest extends RestoreFixture {
   @Test
   void aVersionThatAnEarlierEditReadStaysASourceOfTheBase() throws IOException {
     try (ObjectEditingSession session = db.edit(file)) {
-      session.write("match", tx -> tx.put(zone.spare, tx.get(zone.main)));
+      session.write("match", tx -> tx.overwrite(zone.spare, tx.get(zone.main)));
       db.write(tx -> tx.put(zone.main, new Pipe(3)));
       session.write("match back", tx -> tx.modify(zone.main, _ -> tx.get(zone.spare)));
     }
@@ -148,7 +148,7 @@ class SessionFileRestoreTest extends RestoreFixture {
     try (ObjectEditingSession session = db.edit(file)) {
       session.write("weigh", tx -> zone.weight.add(tx, 100));
       early = copy("early");
-      session.write("size", tx -> tx.put(zone.main, new Pipe((int) zone.weight.get(tx))));
+      session.write("size", tx -> tx.overwrite(zone.main, new Pipe((int) zone.weight.get(tx))));
     }
     db.edit(early).save();
     db.write(tx -> zone.weight.add(tx, -100));
@@ -167,7 +167,7 @@ class SessionFileRestoreTest extends RestoreFixture {
     db.write(tx -> tx.put(zone.main, new Pipe(9)));
 
     ObjectEditingSession session = restore(backup(original)).edit(file);
-    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(2)));
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(zone.main.id());
   }
 
@@ -249,7 +249,7 @@ class SessionFileRestoreTest extends RestoreFixture {
   @Test
   void anEditOfAnEarlierReleaseIsSavedOnlyOnceTheUserHasAcceptedIt() throws IOException {
     try (ObjectEditingSession session = db.edit(file)) {
-      session.write("widen", tx -> tx.put(zone.main, new Pipe(5)));
+      session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(5)));
     }
     stripToFormat1();
 
@@ -331,7 +331,7 @@ class SessionFileRestoreTest extends RestoreFixture {
     try (EditingSession session = db.raw().edit(file)) {
       session.write("scan", tx -> ((Tx) tx).createAt(ON_A_LATER_SHARD, VALUE));
       session.write(
-          "link", tx -> tx.put(list, ByteBuffer.allocate(8).putLong(ON_A_LATER_SHARD).array()));
+          "link", tx -> tx.modify(list, _ -> ByteBuffer.allocate(8).putLong(ON_A_LATER_SHARD).array()));
     }
 
     assertThat(restore(backup(original)).edit(file).clashes())

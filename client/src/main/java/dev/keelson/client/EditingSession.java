@@ -265,7 +265,8 @@ public interface EditingSession extends AutoCloseable {
    *   <li>changed a root that it read, set or removed, or any root if it listed them.
    * </ul>
    *
-   * <p>A plain {@code put} may store a value from any display, however old. So it also clashes if
+   * <p>A plain {@code put} is refused unless the same body has read or created the object, also in
+   * {@link #save(Consumer)}. It may still store a value from any display. So it also clashes if
    * another commit has changed the object since the session <em>first</em> showed it, and so does a
    * deletion. That holds for the life of the session, or of its file: a redraw, a discard, a redo,
    * a merge and a save do not end it. An alternative forgets its displays when it is closed.

@@ -124,6 +124,7 @@ public final class Documents {
 
   /** Like {@link ObjectTransaction#forcePut}. */
   public static void forcePut(ObjectTransaction tx, Ref<?> ref, Document value) {
+    tx.allowPlainPut(ref);
     replace(tx, ref, value, stored -> {});
   }
 

@@ -53,7 +53,7 @@ class AdditionsTest {
 
   @Test
   void aSumClashesAsOneObjectHoweverManyHaveAddedToIt() {
-    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    session.write("weigh", tx -> tx.overwrite(other, new Pipe((int) tank.weight.get(tx))));
     long last = IntStream.range(0, 5).mapToLong(_ -> lay(bob, 0)).max().orElseThrow();
     assertThat(session.clashes())
         .singleElement()
@@ -84,7 +84,7 @@ class AdditionsTest {
 
   @Test
   void aReadOfASumThatWasDeletedCanBeKept() {
-    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    session.write("weigh", tx -> tx.overwrite(other, new Pipe((int) tank.weight.get(tx))));
     bob.write(tank.weight::delete);
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(tank.weight.id());
     session.keepMine(session.clashes().getFirst());
@@ -93,7 +93,7 @@ class AdditionsTest {
 
   @Test
   void aDeletedSumThatWasKeptClashesAgainWhenItComesBack() {
-    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    session.write("weigh", tx -> tx.overwrite(other, new Pipe((int) tank.weight.get(tx))));
     long deletion = bob.write(tank.weight::delete);
     session.keepMine(session.clashes().getFirst());
     bob.history().undo(deletion);

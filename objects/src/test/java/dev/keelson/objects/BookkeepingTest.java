@@ -193,7 +193,7 @@ class BookkeepingTest {
 
   @Test
   void anEditThatAnEarlierReleaseStoredOnTopOfAnUndoneOneIsNotSaved() {
-    trial.write("widen", tx -> tx.put(zone.main(), new SessionFileTest.Pipe(2)));
+    trial.write("widen", tx -> tx.overwrite(zone.main(), new SessionFileTest.Pipe(2)));
     History.Change chunk =
         db.raw().history().changes(db.history().newest(), each -> each.before() == null).getFirst();
     trial.write("copy", tx -> tx.create(tx.get(zone.main())));
@@ -259,7 +259,7 @@ class BookkeepingTest {
   private void assertIsGuarded(long id) {
     List<Consumer<Transaction>> ways =
         List.of(
-            tx -> tx.put(id, new byte[1]),
+            tx -> tx.modify(id, _ -> new byte[1]),
             tx -> tx.overwrite(id, new byte[1]),
             tx -> tx.delete(id));
     for (Consumer<Transaction> way : ways) {

@@ -77,7 +77,7 @@ class EditingSessionTest {
 
   @Test
   void aConflictKeepsTheEditsAndNamesEveryClash() {
-    Edit copy = session.write("copy", tx -> tx.put(x, tx.get(y)));
+    Edit copy = session.write("copy", tx -> tx.overwrite(x, tx.get(y)));
     Edit other = widen(z, 5);
     long before = bob.read(view -> view.version(y));
     long after = set(y, 20);
@@ -103,7 +103,7 @@ class EditingSessionTest {
   @Test
   void aCarriedEditIsValidatedAgain() {
     Edit first = widen(x, 1);
-    session.write("copy", tx -> tx.put(z, tx.get(y)));
+    session.write("copy", tx -> tx.overwrite(z, tx.get(y)));
     set(x, 10);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
     session.discard(first);
@@ -115,14 +115,14 @@ class EditingSessionTest {
 
   @Test
   void aChangeDuringTheSaveIsAClash() {
-    session.write("copy", tx -> tx.put(z, tx.get(y)));
+    session.write("copy", tx -> tx.overwrite(z, tx.get(y)));
     assertThatThrownBy(() -> session.save(tx -> set(y, 20))).isInstanceOf(ConflictException.class);
     assertThat(saved()).containsExactly(1, 20, 3);
   }
 
   @Test
   void aReadInsideAnEditIsValidated() {
-    session.write("copy", tx -> tx.put(z, ann.read(view -> view.get(y))));
+    session.write("copy", tx -> tx.overwrite(z, ann.read(view -> view.get(y))));
     assertThat(session.clashes()).isEmpty();
     set(y, 20);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
@@ -131,7 +131,7 @@ class EditingSessionTest {
   @Test
   void discardingTakesBackWhatRestsOnTheEdit() {
     Edit first = widen(x, 10);
-    Edit reader = session.write("copy", tx -> tx.put(y, tx.get(x)));
+    Edit reader = session.write("copy", tx -> tx.overwrite(y, tx.get(x)));
     Edit apart = widen(z, 1);
     Edit last = widen(y, 1);
     assertThat(shown()).containsExactly(11, 12, 4);
@@ -164,7 +164,7 @@ class EditingSessionTest {
   void redoRunsOnlyTheAffectedEditsAgain() {
     widen(x, 10);
     Edit apart = widen(z, 1);
-    session.write("copy", tx -> tx.put(y, tx.get(x)));
+    session.write("copy", tx -> tx.overwrite(y, tx.get(x)));
     set(x, 100);
 
     assertThat(session.redo(session.clashes()))
@@ -178,7 +178,7 @@ class EditingSessionTest {
 
   @Test
   void redoRunsAnEditThatReadWhatARedoneOneNowWrites() {
-    session.write("choose", tx -> tx.put(tx.get(x).bore() == 1 ? x : y, new Pipe(50)));
+    session.write("choose", tx -> tx.overwrite(tx.get(x).bore() == 1 ? x : y, new Pipe(50)));
     widen(y, 1);
     set(x, 9);
 
@@ -196,7 +196,7 @@ class EditingSessionTest {
                 session.write(
                     "half",
                     tx -> {
-                      tx.put(y, new Pipe(0));
+                      tx.overwrite(y, new Pipe(0));
                       session.save();
                     }))
         .isInstanceOf(IllegalStateException.class);

@@ -96,7 +96,7 @@ class EntryClashTest {
 
   @Test
   void aPhantomThatComesDuringTheSaveIsAClash() {
-    session.write("if free", tx -> tx.put(pipe, new Pipe((int) index.range(tx, 11, 19).count())));
+    session.write("if free", tx -> tx.overwrite(pipe, new Pipe((int) index.range(tx, 11, 19).count())));
     assertThatThrownBy(() -> session.save(_ -> put(15))).isInstanceOf(ConflictException.class);
   }
 
@@ -131,13 +131,13 @@ class EntryClashTest {
   @Test
   void whatTheBodyOfASaveWroteIsNoNewsToItsSession() {
     session.read(view -> view.get(pipe));
-    session.save(tx -> tx.put(pipe, new Pipe(2)));
-    session.write("widen", tx -> tx.put(pipe, new Pipe(3)));
+    session.save(tx -> tx.overwrite(pipe, new Pipe(2)));
+    session.write("widen", tx -> tx.overwrite(pipe, new Pipe(3)));
     session.save();
 
     bob.write(tx -> tx.put(pipe, new Pipe(40)));
     session.save(tx -> tx.modify(pipe, old -> new Pipe(old.bore + 1)));
-    session.write("over what was never shown", tx -> tx.put(pipe, new Pipe(4)));
+    session.write("over what was never shown", tx -> tx.overwrite(pipe, new Pipe(4)));
     assertThat(session.clashes()).hasSize(1);
   }
 

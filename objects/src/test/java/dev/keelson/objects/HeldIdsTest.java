@@ -147,7 +147,7 @@ class HeldIdsTest {
   void aMergeStoresNoLostId() {
     Ref<Plan> other = bob.update(tx -> tx.create(new Plan(List.of())));
     Ref<Hanger> held = hangAndRedo();
-    session.write("plan", tx -> tx.put(other, tx.get(plan)));
+    session.write("plan", tx -> tx.overwrite(other, tx.get(plan)));
     bob.write(tx -> tx.put(other, new Plan(List.of(tx.create(new Hanger(0, false))))));
     Clash clash = session.clashes().getFirst();
 
@@ -194,7 +194,7 @@ class HeldIdsTest {
           table.all(tx).forEach(each -> frames.put(each, tx.get(each).frame));
           tx.keyed("loads").create(new Loads(frames.keySet(), frames));
           set.stream(tx).forEach(each -> tx.keyed(each).create(new Clip(each, UUID.randomUUID())));
-          tx.put(plan, new Plan(table.all(tx).toList()));
+          tx.overwrite(plan, new Plan(table.all(tx).toList()));
         });
     moveTo(15);
 
@@ -290,7 +290,7 @@ class HeldIdsTest {
                   .toList();
           made.forEach(each -> byFrame.put(tx, tx.get(each).frame, each));
           made.forEach(each -> set.add(tx, each));
-          tx.put(plan, new Plan(made));
+          tx.overwrite(plan, new Plan(made));
           tx.setRoot(root, made.getLast());
           return made;
         });

@@ -106,7 +106,7 @@ class HiddenChangesTest {
                     }))
         .isInstanceOf(CancellationException.class);
     session.discard(name);
-    session.write("OK", tx -> tx.put(pipe, held.getFirst()));
+    session.write("OK", tx -> tx.overwrite(pipe, held.getFirst()));
     assertSaveClashes();
   }
 
@@ -134,7 +134,7 @@ class HiddenChangesTest {
     Edit merge = session.merge(session.clashes().getFirst(), Pipe.class, _ -> true);
     Pipe dialog = display();
     session.discard(merge);
-    session.write("OK", tx -> tx.put(pipe, dialog.withBore(80)));
+    session.write("OK", tx -> tx.overwrite(pipe, dialog.withBore(80)));
     colleagueChanges(pipe, old -> old.withName("main"));
 
     session.merge(session.clashes().getFirst(), Pipe.class, field -> field.equals("bore"));
@@ -168,7 +168,7 @@ class HiddenChangesTest {
     session.read(view -> view.get(distant));
 
     session.merge(session.clashes().getFirst(), Pipe.class, _ -> true);
-    session.write("OK", tx -> tx.put(pipe, dialog.withName("dialog")));
+    session.write("OK", tx -> tx.overwrite(pipe, dialog.withName("dialog")));
     assertSaveClashes();
   }
 

@@ -258,7 +258,7 @@ class LargeUndoTest {
     try (ObjectEditingSession large = db.alternative("large")) {
       for (int i = 0; i < 6; i++) {
         Ref<Drawing> old = db.update(tx -> tx.create(drawing("old", List.of(), 7 << 20)));
-        large.write("mesh", tx -> tx.put(old, drawing("new", List.of(), (7 << 20) + 1)));
+        large.write("mesh", tx -> tx.overwrite(old, drawing("new", List.of(), (7 << 20) + 1)));
       }
     }
     db.dropAlternative("large");

@@ -59,7 +59,7 @@ class MergeBaseTest {
     Pipe shown = session.read(view -> view.get(pipe));
     bob.write(tx -> tx.put(pipe, new Pipe(50, 2)));
     session.write(
-        "widen", tx -> tx.put(pipe, new Pipe(80, (bodyReads ? tx.get(pipe) : shown).length())));
+        "widen", tx -> tx.overwrite(pipe, new Pipe(80, (bodyReads ? tx.get(pipe) : shown).length())));
     bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
     if (isReopened) {
       session.close();
@@ -286,7 +286,7 @@ class MergeBaseTest {
           if (source == Source.MODIFY || source == Source.MODIFY_AFTER_A_REDRAW) {
             tx.modify(ref, change);
           } else {
-            tx.put(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
+            tx.overwrite(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
           }
         });
     bob.write(tx -> tx.put(ref, versions.getLast()));

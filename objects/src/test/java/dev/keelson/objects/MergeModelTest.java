@@ -172,8 +172,10 @@ class MergeModelTest {
             tx -> {
               if (style == 0) {
                 tx.get(ref);
+                tx.put(ref, value);
+              } else {
+                tx.overwrite(ref, value);
               }
-              tx.put(ref, value);
             };
         count("plain put");
       } else if (style < 3 && !shown.isEmpty()) {

@@ -86,7 +86,7 @@ class OldTableQueriesTest {
     Ref<Pipe> moved = db.update(tx -> pipes.create(tx, PLAIN));
     Pipe low = new Pipe(0, 0, List.of(), PLAIN.span);
     ObjectEditingSession session = db.edit();
-    session.write("move", tx -> tx.put(moved, low));
+    session.write("move", tx -> tx.overwrite(moved, low));
     session.write(
         "add",
         tx -> {

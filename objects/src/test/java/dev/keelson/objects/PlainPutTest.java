@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A plain put clashes if a colleague has changed the object since the session first showed it. */
+/**
+ * A plain put is refused unless its body has read the object. Like an overwrite, it clashes if a
+ * colleague has changed the object since the session first showed it.
+ */
 class PlainPutTest {
   record Pipe(String name, int bore, int length) {
     Pipe withName(String name) {
@@ -37,6 +42,62 @@ class PlainPutTest {
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
   final Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe("main", 50, 1)));
   ObjectEditingSession session = ann.edit();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueFromOutsideTheBodyIsRefusedAndTheCallsAreNamed(boolean isInTheSave) {
+    Pipe dialog = ann.read(view -> view.get(pipe));
+    byte[] bytes = ann.raw().read(view -> Objects.requireNonNull(view.get(pipe.id())));
+    Ref<Pipe> spur = session.update("add", tx -> tx.create(dialog));
+    colleagueLengthens();
+    widen();
+
+    for (Consumer<ObjectTransaction> body :
+        List.<Consumer<ObjectTransaction>>of(
+            tx -> tx.put(pipe, dialog.withName("riser")),
+            tx -> tx.raw().put(pipe.id(), bytes),
+            tx -> tx.put(spur, dialog.withName("spur")),
+            tx -> tx.put(pipe, ann.<Pipe>read(view -> view.get(pipe)).withName("unwidened")),
+            tx -> {
+              tx.put(pipe, dialog, dialog.withName("riser"));
+              tx.put(pipe, dialog);
+            })) {
+      assertThatThrownBy(() -> run(body, isInTheSave))
+          .isExactlyInstanceOf(KeelsonException.class)
+          .hasMessageContainingAll("put(ref, from, to)", "modify");
+    }
+    assertThat(saved()).isEqualTo(new Pipe("main", 80, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBodyMayPutWhatItHasReadOrCreatedAndUseEveryOtherCall(boolean isInTheSave) {
+    Table<Pipe> table = bob.update(tx -> tx.createTable(Pipe.class));
+    Index<String, Pipe> tags = bob.update(tx -> tx.createIndex(String.class, Pipe.class));
+    Pipe dialog = ann.read(view -> view.get(pipe));
+    widen();
+    run(tx -> tx.put(pipe, dialog, dialog.withName("riser")), isInTheSave);
+    run(
+        tx -> {
+          table.add(tx, pipe);
+          tags.put(tx, "P-1", pipe);
+          tx.put(pipe, tx.get(pipe).withBore(tx.get(pipe).bore + 1));
+          tx.put(tx.create(dialog), dialog.withName("spur"));
+        },
+        isInTheSave);
+    assertThat(saved()).isEqualTo(new Pipe("riser", 81, 1));
+
+    run(tx -> tx.forcePut(pipe, dialog), isInTheSave);
+    assertThat(saved()).isEqualTo(dialog);
+  }
+
+  private void run(Consumer<ObjectTransaction> body, boolean isInTheSave) {
+    if (isInTheSave) {
+      session.save(body);
+    } else {
+      session.write("edit", body);
+    }
+  }
 
   @Test
   void aRedrawHidesNoChange() {
@@ -77,8 +138,10 @@ class PlainPutTest {
         tx -> {
           if (bodyReads) {
             tx.get(pipe);
+            tx.put(pipe, dialog.withBore(80));
+          } else {
+            tx.overwrite(pipe, dialog.withBore(80));
           }
-          tx.put(pipe, dialog.withBore(80));
         });
     colleagueLengthens();
 
@@ -104,7 +167,7 @@ class PlainPutTest {
     Ref<Pipe> branch = bob.update(tx -> tx.create(new Pipe("branch", 25, 1)));
     session.write("match", tx -> tx.modify(branch, old -> old.withBore(tx.get(pipe).bore)));
     Pipe dialog = session.read(view -> view.get(branch));
-    session.write("rename", tx -> tx.put(branch, dialog.withName("spur")));
+    session.write("rename", tx -> tx.overwrite(branch, dialog.withName("spur")));
 
     colleagueLengthens();
     assertThat(session.redo(session.clashes())).hasSize(2);
@@ -129,7 +192,7 @@ class PlainPutTest {
     session.write(
         "both",
         tx -> {
-          tx.put(pipe, dialog);
+          tx.overwrite(pipe, dialog);
           tx.modify(pipe, old -> old.withBore(80));
         });
     assertSaveClashes();
@@ -315,7 +378,7 @@ class PlainPutTest {
   }
 
   private void put(Pipe value) {
-    session.write("put", tx -> tx.put(pipe, value));
+    session.write("put", tx -> tx.overwrite(pipe, value));
   }
 
   private void widen() {

@@ -405,7 +405,7 @@ class QueryCandidatesTest {
       session.write(
           "move and count",
           tx -> {
-            tx.put(member, rated(to));
+            tx.overwrite(member, rated(to));
             tx.create(new Count(count(tx, Query.ROUNDED_KEY)));
           });
       add(OUTSIDE);

@@ -148,7 +148,7 @@ class RecentViewModelTest {
         case CLAIM -> ann.claim("span", span);
         case ALTERNATIVE -> {
           try (ObjectEditingSession trial = BOB.alternative("trial")) {
-            trial.write("widen", tx -> tx.put(span, new Span(0, 3)));
+            trial.write("widen", tx -> tx.overwrite(span, new Span(0, 3)));
           }
           Span shown = ann.viewAlternative("trial").readRecent(LONG, view -> view.get(span));
           assertThat(shown.to()).isEqualTo(3);

@@ -107,7 +107,7 @@ class RedoIdsTest {
   @Test
   void aHangerIsKnownByAFrameThatOnlyTheApplicationKeeps() {
     Ref<Hanger> at20 = hangAt(20, session);
-    session.write("strengthen", tx -> tx.put(at20, new Hanger(9)));
+    session.write("strengthen", tx -> tx.overwrite(at20, new Hanger(9)));
     setFrames(20, 30);
 
     session.redo(session.clashes());
@@ -200,7 +200,7 @@ class RedoIdsTest {
       inFile.redo(inFile.clashes());
       setFrames(20, 30);
       inFile.redo(inFile.clashes());
-      inFile.write("strengthen", tx -> tx.put(at20, new Hanger(9)));
+      inFile.write("strengthen", tx -> tx.overwrite(at20, new Hanger(9)));
     }
     try (ObjectEditingSession reopened = ann.edit(folder.resolve("work"))) {
       reopened.write("reverse", tx -> tx.modify(plan, old -> new Plan(old.hangers.reversed())));
@@ -437,7 +437,7 @@ class RedoIdsTest {
                       .collect(
                           Collectors.toMap(
                               frame -> frame, frame -> tx.keyed(frame).create(new Hanger(0))));
-              tx.put(plan, new Plan(frames.stream().map(byFrame::get).toList()));
+              tx.overwrite(plan, new Plan(frames.stream().map(byFrame::get).toList()));
               return byFrame;
             });
     return Objects.requireNonNull(made.get(wanted));

@@ -133,7 +133,7 @@ class ReferenceTargetsTest {
   void anEditDoesNotClashOverItsTargets() {
     Ref<Part> part = bob.update(tx -> tx.createApart(new Part("valve")));
     ObjectEditingSession session = ann.edit();
-    session.write("place", tx -> tx.put(shelf, shelfOf(part)));
+    session.write("place", tx -> tx.overwrite(shelf, shelfOf(part)));
     bob.write(tx -> tx.delete(part));
 
     assertThat(session.clashes()).isEmpty();
@@ -244,7 +244,10 @@ class ReferenceTargetsTest {
   private void use(ObjectTransaction tx, Use use, Ref<Part> part) {
     switch (use) {
       case CREATE -> tx.create(shelfOf(part));
-      case PUT -> tx.put(shelf, shelfOf(part));
+      case PUT -> {
+        tx.get(shelf);
+        tx.put(shelf, shelfOf(part));
+      }
       case MODIFY -> tx.modify(shelf, _ -> shelfOf(part));
       case FORCE_PUT -> tx.forcePut(shelf, shelfOf(part));
       case OVERWRITE -> tx.overwrite(shelf, shelfOf(part));

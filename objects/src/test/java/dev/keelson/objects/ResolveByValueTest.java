@@ -40,8 +40,8 @@ class ResolveByValueTest {
 
   @Test
   void aFurtherChangeIsMergedFromTheLastOne() {
-    session.write("widen", tx -> tx.put(pipe, new Pipe(11)));
-    session.write("widen more", tx -> tx.put(pipe, new Pipe(13)));
+    session.write("widen", tx -> tx.overwrite(pipe, new Pipe(11)));
+    session.write("widen more", tx -> tx.overwrite(pipe, new Pipe(13)));
     bob.write(tx -> tx.put(pipe, new Pipe(110)));
     Clash outdated = clash();
     Edit merged = session.resolve(outdated, Pipe.class, ResolveByValueTest::addBoth);
@@ -59,7 +59,7 @@ class ResolveByValueTest {
 
   @Test
   void discardingAResolutionBringsTheClashBack() {
-    session.write("widen", tx -> tx.put(pipe, new Pipe(11)));
+    session.write("widen", tx -> tx.overwrite(pipe, new Pipe(11)));
     bob.write(tx -> tx.put(pipe, new Pipe(12)));
     Clash clash = clash();
     session.discard(session.resolve(clash, Pipe.class, (_, mine, _) -> mine));
@@ -69,7 +69,7 @@ class ResolveByValueTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDeletedObjectStaysDeletedOrComesBack(boolean keepsMine) {
-    session.write("widen", tx -> tx.put(pipe, new Pipe(11)));
+    session.write("widen", tx -> tx.overwrite(pipe, new Pipe(11)));
     bob.write(tx -> tx.delete(pipe));
     Clash clash = clash();
     session.resolve(clash, Pipe.class, (_, mine, theirs) -> keepsMine ? mine : theirs);
@@ -79,7 +79,7 @@ class ResolveByValueTest {
 
   @Test
   void aFieldThatThisProgramLacksIsNeverLost() {
-    session.write("widen", tx -> tx.put(pipe, new Pipe(11)));
+    session.write("widen", tx -> tx.overwrite(pipe, new Pipe(11)));
     bob.write(tx -> tx.forcePut(pipe.as(NewerPipe.class), new NewerPipe(10, "zinc")));
     Clash clash = clash();
 

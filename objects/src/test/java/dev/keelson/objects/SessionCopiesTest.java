@@ -314,7 +314,7 @@ class SessionCopiesTest {
     long note = bob.update(tx -> tx.raw().create(new byte[] {1}));
     editTwoCopiesOffline(true, tx -> Ref.of(Part.class, tx.raw().create(new byte[] {9})));
     EditingSession late = ann.edit(folder.resolve("copy")).raw();
-    late.write("note", tx -> tx.put(note, new byte[] {2}));
+    late.write("note", tx -> tx.modify(note, _ -> new byte[] {2}));
     late.write("second note", tx -> tx.create(new byte[] {4}));
     ann.edit(folder.resolve("file")).save();
     bob.write(tx -> tx.raw().put(note, new byte[] {3}));
@@ -349,7 +349,7 @@ class SessionCopiesTest {
     Ref<Deck> other = bob.update(tx -> tx.create(new Deck("other", List.of())));
     Path file = folder.resolve("file");
     ObjectEditingSession session = bob.edit(file);
-    session.write("rename", tx -> tx.put(deck, new Deck("main", List.of())));
+    session.write("rename", tx -> tx.overwrite(deck, new Deck("main", List.of())));
     session.write("file", tx -> decks.put(tx, "A", deck));
     session.read(view -> List.of(view.get(deck), decks.get(view, "A")));
     bob.edit(Files.copy(file, folder.resolve("copy"))).save();
@@ -365,7 +365,7 @@ class SessionCopiesTest {
       session = bob.edit(file);
     }
 
-    session.write("name back", tx -> tx.put(deck, new Deck("upper", List.of())));
+    session.write("name back", tx -> tx.overwrite(deck, new Deck("upper", List.of())));
     session.write("take out", tx -> decks.remove(tx, "A"));
     List<Clash> clashes = session.clashes();
     assertThat(clashes).hasSize(changesAgain ? 2 : 0);

@@ -264,7 +264,7 @@ class SessionDisplayTest {
         CompletableFuture.runAsync(
             () -> {
               for (int i = 0; i < 200; i++) {
-                assertThatThrownBy(() -> ousted.write("put", tx -> tx.put(pipe, new Pipe(7))))
+                assertThatThrownBy(() -> ousted.write("put", tx -> tx.overwrite(pipe, new Pipe(7))))
                     .isInstanceOf(LockedException.class);
               }
             });
@@ -317,7 +317,7 @@ class SessionDisplayTest {
   }
 
   private Edit put(int bore) {
-    return session.write("put", tx -> tx.put(pipe, new Pipe(bore)));
+    return session.write("put", tx -> tx.overwrite(pipe, new Pipe(bore)));
   }
 
   private long colleagueSets(int bore) {

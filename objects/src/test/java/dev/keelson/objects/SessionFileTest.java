@@ -123,7 +123,7 @@ class SessionFileTest {
   @Test
   void anEditThatRestsOnOneThatACopyHasSavedCanBeKept() throws IOException {
     ObjectEditingSession session = ann.edit(file);
-    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(2)));
     Path copy = Files.copy(file, folder.resolve("copy"));
     session.write("widen more", tx -> tx.modify(zone.main, pipe -> new Pipe(pipe.bore + 1)));
     bob.edit(copy).save();
@@ -138,7 +138,7 @@ class SessionFileTest {
     ObjectEditingSession session = ann.edit(file);
     Zone deck = session.update("lay out", Zone::create);
     Ref<Pipe> pipe = session.update("route", tx -> deck.route(tx, 5));
-    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(2)));
     Path copy = Files.copy(file, folder.resolve("copy"));
     for (int i = 0; i < 2; i++) {
       session.write(
@@ -170,7 +170,7 @@ class SessionFileTest {
     Path copy = Files.copy(file, folder.resolve("copy"));
     Edit match =
         session.write(
-            "match", tx -> tx.put(zone.main, tx.get(zone.tags.get(tx, "P-5").orElseThrow())));
+            "match", tx -> tx.overwrite(zone.main, tx.get(zone.tags.get(tx, "P-5").orElseThrow())));
     bob.edit(copy).save();
     bob.write(tx -> tx.put(pipe, new Pipe(6)));
     bob.write(tx -> zone.tags.remove(tx, "P-5"));
@@ -257,7 +257,7 @@ class SessionFileTest {
   @Test
   void aSaveLeavesNoObjectOfItsOwnAndCanBeUndone() {
     ObjectEditingSession session = ann.edit(file);
-    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(2)));
     long saved = session.save();
 
     assertThat(ann.raw().history().changes(saved))
@@ -281,7 +281,7 @@ class SessionFileTest {
     bob.write(tx -> tx.put(zone.main, new Pipe(9)));
     bob.write(tx -> zone.tags.put(tx, "A", tx.create(new Pipe(8))));
     try (ObjectEditingSession session = ann.edit(file)) {
-      session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+      session.write("widen", tx -> tx.overwrite(zone.main, new Pipe(2)));
       session.write("untag", tx -> zone.tags.remove(tx, "A"));
     }
 

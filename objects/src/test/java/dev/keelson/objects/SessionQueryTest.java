@@ -100,7 +100,7 @@ class SessionQueryTest {
     assertThat(session.read(sevens)).isEmpty();
     ObjectView earlier = session.offline();
     session.write("add", tx -> fittings.create(tx, at(7, 0, 0)));
-    session.write("renumber", tx -> tx.put(old, at(7, 0, 0)));
+    session.write("renumber", tx -> tx.overwrite(old, at(7, 0, 0)));
     assertThat(sevens.apply(earlier)).isEmpty();
     assertThat(session.read(sevens)).hasSize(2);
   }

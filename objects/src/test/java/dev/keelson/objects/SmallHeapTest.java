@@ -312,7 +312,7 @@ class SmallHeapTest {
       long id = create(1, 1)[0];
       Database db = Database.connect(options);
       for (int i = 0; i < 200; i++) {
-        db.edit().write("abandoned", tx -> tx.put(id, new byte[LARGE]));
+        db.edit().write("abandoned", tx -> tx.modify(id, _ -> new byte[LARGE]));
       }
     }
 
@@ -347,7 +347,7 @@ class SmallHeapTest {
           () -> {
             byte[] captured = new byte[capturedBytes + 1];
             captured[0] = (byte) session.edits().size();
-            session.write("grow", tx -> tx.put(ids[0], Arrays.copyOf(captured, LARGE)));
+            session.write("grow", tx -> tx.modify(ids[0], _ -> Arrays.copyOf(captured, LARGE)));
           };
       assertThatThrownBy(() -> IntStream.range(0, 752).forEach(i -> edit.run()))
           .isInstanceOf(LimitExceededException.class);

@@ -26,7 +26,7 @@ class TableEditsTest {
     ObjectEditingSession session = ann.edit();
     session.read(view -> view.get(block));
     long removal = bob.write(tx -> blocks.remove(tx, block));
-    session.write("rename", tx -> tx.put(block, new Block("new", ROOM)));
+    session.write("rename", tx -> tx.overwrite(block, new Block("new", ROOM)));
     bob.history().undo(removal);
 
     keepMineAndSave(session);

@@ -200,6 +200,7 @@ class TablePropertyTest {
       }
       Ref<Part> ref = all.get(random.nextInt(all.size()));
       pending.put(ref, value);
+      tx.get(ref); // An edit's plain put needs that.
       switch (random.nextInt(6)) {
         case 0 -> tx.put(ref, value);
         case 1 -> tx.overwrite(ref, value);

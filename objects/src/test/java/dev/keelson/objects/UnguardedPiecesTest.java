@@ -65,7 +65,7 @@ class UnguardedPiecesTest {
   void anUnreadPieceCannotBeReplaced() {
     for (Consumer<Transaction> body :
         List.<Consumer<Transaction>>of(
-            tx -> tx.put(piece, new byte[1]), tx -> tx.overwrite(piece, new byte[1]))) {
+            tx -> tx.modify(piece, _ -> new byte[1]), tx -> tx.overwrite(piece, new byte[1]))) {
       assertThatThrownBy(() -> database.connect().write(body))
           .hasMessageContaining("only Keelson writes");
       assertThatThrownBy(() -> database.connect().edit().write("replace", body))

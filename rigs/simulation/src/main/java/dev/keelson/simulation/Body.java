@@ -6,6 +6,7 @@ import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.simulation.oracle.Run;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
@@ -241,6 +242,7 @@ final class Body {
       case 7 -> changeRoot(tx, id);
       default -> {
         byte[] value = run.value(catalogue.lengthOf(id));
+        Tx.allowPlainPut(tx, id); // As forcePut does, so that edits replace unread objects too.
         tx.put(id, value);
         run.put(id, value);
       }

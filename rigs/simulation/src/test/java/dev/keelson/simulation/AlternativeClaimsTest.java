@@ -142,7 +142,7 @@ class AlternativeClaimsTest {
   }
 
   private void edit(User user, EditingSession session, String label) {
-    user.call(_ -> session.write(label, tx -> tx.put(pipe, new byte[] {7})));
+    user.call(_ -> session.write(label, tx -> tx.modify(pipe, _ -> new byte[] {7})));
   }
 
   private void loseAnswersToCommits() {

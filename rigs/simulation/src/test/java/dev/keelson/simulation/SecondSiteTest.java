@@ -693,7 +693,7 @@ class SecondSiteTest {
                 db -> {
                   try (EditingSession session = db.alternative("wider")) {
                     session.write(
-                        "to " + value, tx -> tx.put(other, new byte[] {value.byteValue()}));
+                        "to " + value, tx -> tx.modify(other, _ -> new byte[] {value.byteValue()}));
                   }
                   return db.history().newest();
                 });
@@ -827,7 +827,7 @@ class SecondSiteTest {
     ann.call(
         _ -> {
           byte[] shown = session.read(view -> view.get(other));
-          session.write("more", tx -> tx.put(other, new byte[] {(byte) (shown[0] + 7)}));
+          session.write("more", tx -> { tx.get(other); tx.put(other, new byte[] {(byte) (shown[0] + 7)}); });
           return session.save();
         });
 

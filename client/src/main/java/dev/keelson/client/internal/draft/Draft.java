@@ -113,8 +113,6 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
   /** Those that it has written by {@link #putChecked} alone. */
   private final PageMasks onlyPutChecked = new PageMasks();
 
-  private boolean readsUnseen;
-
   /** The committed objects that only {@link #readCandidate} has read. */
   private final PageMasks onlyCandidates = new PageMasks();
 
@@ -146,8 +144,8 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
    * count as made from this one.
    */
   public static byte @Nullable [] readToReplace(Transaction tx, long id) {
-    return tx instanceof Draft edit
-        ? edit.<byte @Nullable []>readingUnseen(() -> tx.get(id))
+    return tx instanceof Tx own
+        ? own.<byte @Nullable []>readingUnseen(() -> tx.get(id))
         : tx.get(id);
   }
 
@@ -157,6 +155,8 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
   public static void putDerived(Transaction tx, long id, byte[] value) {
     if (tx instanceof Draft edit) {
       edit.putUnmarked(id, value);
+    } else if (tx instanceof Tx own) {
+      own.putMadeFromStored(id, value);
     } else {
       tx.put(id, value);
     }
@@ -174,14 +174,14 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
             }
           });
     } else {
-      tx.put(id, value);
+      putDerived(tx, id, value);
     }
   }
 
   private void putUnmarked(long id, byte[] value) {
     change(
         () -> {
-          super.put(id, value);
+          putMadeFromStored(id, value);
           onlyPutChecked.remove(id);
         });
   }
@@ -190,7 +190,8 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
   public void put(long id, byte[] value) {
     change(
         () -> {
-          putUnmarked(id, value);
+          super.put(id, value);
+          onlyPutChecked.remove(id);
           putPlainly.add(id);
         });
   }
@@ -205,16 +206,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     return putPlainly.contains(id);
   }
 
-  /** Makes reads on which the edit rests, but whose values its body is not given. */
-  public <T extends @Nullable Object> T readingUnseen(Supplier<T> reads) {
-    long outer = viewLock.acquire();
-    try {
-      readsUnseen = true;
-      return reads.get();
-    } finally {
-      readsUnseen = false;
-      viewLock.holder = outer;
-    }
+  @Override
+  protected boolean isReadByBody() {
+    return !readsNode && super.isReadByBody();
   }
 
   /**
@@ -463,6 +457,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
   @Override
   public void locate(long id, Need need) {
     locateOverEdits(id, need);
+    if (need == Need.VALUE) {
+      onGiven(id);
+    }
     onLocated(id, need);
   }
 
@@ -470,7 +467,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     if (!readsNode && need != Need.EXISTENCE) {
       restOnNode(id);
     }
-    if (!readsNode && !readsUnseen && need == Need.VALUE && !writes.ids().contains(id)) {
+    if (isReadByBody() && need == Need.VALUE && !writes.ids().contains(id)) {
       readByBody.add(id);
     }
   }
@@ -617,6 +614,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
                       restOnNode(id);
                     }
                     readByBody.add(id);
+                    onGivenCommitted(id);
                     if (!reads.contains(id)) {
                       readApart.putIfAbsent(id, number);
                     }

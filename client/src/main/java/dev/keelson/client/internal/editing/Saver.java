@@ -197,7 +197,7 @@ final class Saver {
     log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {
-      last.accept(tx);
+      tx.runSessionsBody(last);
       tx.checkAreas();
       Changes additions = TableHook.of(tx).takeLateWrites();
       additions

@@ -8,8 +8,10 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.session.Caller;
@@ -27,8 +29,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,11 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   Undoes undoes = Undoes.NOTHING;
   boolean needsUndoes;
   private boolean over;
+
+  /** Null unless a body of an editing session is running. */
+  private @Nullable GivenValues given;
+
+  private boolean readsUnseen;
 
   /**
    * Begins where the cache stands.
@@ -148,7 +157,83 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
 
   @Override
   public void put(long id, byte[] value) {
+    if (given instanceof GivenValues values && !cache.format.mayBePart(value, 0, value.length)) {
+      lock.run(() -> values.checkPlainPut(id));
+    }
+    putMadeFromStored(id, value);
+  }
+
+  /** Puts a value that the caller has made from the one that it replaces. */
+  public final void putMadeFromStored(long id, byte[] value) {
     writer.replace(id, Write.Kind.PUT, value);
+  }
+
+  /** Runs a body of an editing session, whose plain puts need {@link GivenValues}. */
+  public final void runSessionsBody(Consumer<Transaction> body) {
+    lock.run(() -> given = new GivenValues(writes));
+    try {
+      body.accept(this);
+    } finally {
+      given = null;
+    }
+  }
+
+  /** For a call by which the program says that it replaces whatever is stored. */
+  public static void allowPlainPut(Transaction transaction, long id) {
+    if (transaction instanceof Tx tx && tx.given != null) {
+      tx.lock.run(() -> tx.onGiven(id));
+    }
+  }
+
+  /** Makes reads on which it rests, but whose values its body is not given. */
+  public final <T extends @Nullable Object> T readingUnseen(Supplier<T> reads) {
+    long outer = viewLock.acquire();
+    try {
+      readsUnseen = true;
+      return reads.get();
+    } finally {
+      readsUnseen = false;
+      viewLock.holder = outer;
+    }
+  }
+
+  /** Whether the body gets the value that is being read. */
+  protected boolean isReadByBody() {
+    return !readsUnseen;
+  }
+
+  protected final void onGiven(long id) {
+    if (given != null && isReadByBody()) {
+      given.add(id);
+    }
+  }
+
+  /** A nested read shows none of the uncommitted writes, which a put of its value would undo. */
+  protected final void onGivenCommitted(long id) {
+    if (given != null && !hasUncommittedWrite(id)) {
+      onGiven(id);
+    }
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    super.locate(id, need);
+    if (need == Need.VALUE) {
+      onGiven(id);
+    }
+  }
+
+  @Override
+  protected void locateCommitted(long id, Need need) {
+    super.locateCommitted(id, need);
+    if (need == Need.VALUE) {
+      onGivenCommitted(id);
+    }
+  }
+
+  @Override
+  protected boolean tryToNoteRead(long id, Page holder) {
+    return given == null && super.tryToNoteRead(id, holder);
   }
 
   @Override

@@ -156,7 +156,7 @@ class EditorTest extends ScriptedTest {
               });
         });
     session.save();
-    session.write("from the display", tx -> tx.put(X, bytes(1)));
+    session.write("from the display", tx -> { tx.get(X); tx.put(X, bytes(1)); });
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 
@@ -311,7 +311,7 @@ class EditorTest extends ScriptedTest {
 
   @Test
   void aRedoAcceptsAVersionThatWasShown() {
-    session.write("copy", tx -> tx.put(Y, tx.get(X)));
+    session.write("copy", tx -> tx.modify(Y, _ -> tx.get(X)));
     set(5, X);
     session.read(view -> value(view, X));
     session.redo();
@@ -340,7 +340,7 @@ class EditorTest extends ScriptedTest {
   @Test
   void aRedoneEditThatTurnsToAnotherObjectRestsOnTheDisplayOfIt() {
     session.read(EditorTest::sum);
-    session.write("choose", tx -> tx.put(value(tx, X) == 0 ? Y : Z, bytes(1)));
+    session.write("choose", tx -> tx.modify(value(tx, X) == 0 ? Y : Z, _ -> bytes(1)));
     set(5, X, Z);
     session.redo(session.clashes());
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);

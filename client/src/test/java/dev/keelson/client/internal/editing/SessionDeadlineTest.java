@@ -49,7 +49,7 @@ class SessionDeadlineTest extends ScriptedTest {
   }
 
   private void clashOnX() {
-    session.write("copy", tx -> tx.put(Y, bytes(value(tx, X))));
+    session.write("copy", tx -> tx.modify(Y, _ -> bytes(value(tx, X))));
     set(1, X);
   }
 

@@ -106,7 +106,7 @@ class NestedCallTest extends ScriptedTest {
     EditingSession session = db.edit((_, _) -> {});
     session.write(
         "copy",
-        tx -> tx.put(Y, bytes(readXWhileMoving(tx, new AtomicBoolean(), readsBeforeTheMove))));
+        tx -> { byte[] read = bytes(readXWhileMoving(tx, new AtomicBoolean(), readsBeforeTheMove)); tx.modify(Y, _ -> read); });
     assertThat(session.clashes()).extracting(EditingSession.Clash::id).containsExactly(X);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
@@ -210,7 +210,7 @@ class NestedCallTest extends ScriptedTest {
             assertThat(readThrows).isTrue();
           }
           assertThat(x[0]).isEqualTo(1);
-          tx.put(Y, bytes(x[0]));
+          tx.modify(Y, _ -> bytes(x[0]));
         });
     assertThat(session.clashes()).isEmpty();
     set(2, X);
@@ -347,7 +347,7 @@ class NestedCallTest extends ScriptedTest {
         session.update(
             "first",
             tx -> {
-              tx.put(X, bytes(1));
+              tx.modify(X, _ -> bytes(1));
               tx.setRoot("x", X);
               return tx.create(bytes(1));
             });

@@ -133,7 +133,7 @@ class CrashAfterCommitTest extends LaptopTest {
   @Test
   void editsInMemoryCanBeSavedThoughTheDiskTakesNoWrite() {
     EditingSession session = returningLaptop().edit();
-    session.write("edit", tx -> tx.put(X, bytes(7)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(7)));
     cluster.threadsToHang.set(Integer.MAX_VALUE);
 
     long commit = session.save();
@@ -227,7 +227,7 @@ class CrashAfterCommitTest extends LaptopTest {
   @Test
   void aLateSaveOfASessionsSaveThatWasInDoubtLeavesTheRestReadable() throws IOException {
     EditingSession session = returningLaptop().edit();
-    session.write("edit", tx -> tx.put(X, bytes(7)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(7)));
     byte[] unsaved = file();
     inDoubt(session::save);
     cluster.threadsToHang.set(1);

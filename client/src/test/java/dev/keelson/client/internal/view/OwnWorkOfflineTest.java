@@ -35,7 +35,7 @@ class OwnWorkOfflineTest extends LaptopTest {
   @ValueSource(strings = {"save", "resolve"})
   void aResolvedSaveIsNotHiddenWhileOtherValuesAreToCome(String way) {
     EditingSession session = db.edit();
-    session.write("edit", tx -> tx.put(X, bytes(7)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(7)));
     leaveUnanswered(query -> query.page() == Ids.page(MESH));
     change(LARGE, MESH);
     String id = inDoubt(session::save);
@@ -91,7 +91,7 @@ class OwnWorkOfflineTest extends LaptopTest {
   @Test
   void aSaveInDoubtTakesNoViewBehindALaterCommit() {
     EditingSession session = db.edit();
-    session.write("edit", tx -> tx.put(X, bytes(7)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(7)));
     View before = db.offline();
     inDoubt(session::save);
     db.write(tx -> tx.put(Y, bytes(8)));

@@ -78,7 +78,7 @@ class SharedViewTest extends ScriptedTest {
   @Test
   void aDisplayThatLeftItsBodyShowsNoUnsavedValue() {
     EditingSession session = cluster.connect().edit((_, _) -> {});
-    session.write("edit", tx -> tx.put(X, bytes(1)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(1)));
     View leaked = session.read(view -> view);
     assertThatThrownBy(() -> leaked.get(X)).hasMessageContaining("has ended");
   }

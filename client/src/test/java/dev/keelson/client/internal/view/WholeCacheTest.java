@@ -52,7 +52,7 @@ class WholeCacheTest extends LaptopTest {
   void aCutJustAfterOwnCommitLeavesAWholeViewThatHasIt(String way) {
     Database db = laptopWithMeshes(LARGE);
     EditingSession session = db.edit();
-    session.write("edit", tx -> tx.put(X, bytes(1)));
+    session.write("edit", tx -> tx.modify(X, _ -> bytes(1)));
     cluster.once(
         Request.Commit.class,
         commit -> {
@@ -137,7 +137,7 @@ class WholeCacheTest extends LaptopTest {
       read(db, X);
     }
     EditingSession session = db.edit();
-    session.write("copy", tx -> tx.put(NEAR_X, tx.get(X)));
+    session.write("copy", tx -> tx.modify(NEAR_X, _ -> tx.get(X)));
     View display = session.offline();
     assertThat(value(display, NEAR_X)).isEqualTo(200);
     assertThatThrownBy(() -> display.get(Y)).isInstanceOf(UnavailableException.class);

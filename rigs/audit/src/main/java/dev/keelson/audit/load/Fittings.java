@@ -260,7 +260,10 @@ record Fittings(Run run) {
       case 0 -> run.tx().forcePut(ref, fitting);
       case 1 -> run.tx().overwrite(ref, fitting);
       case 2 -> run.tx().modify(ref, _ -> fitting);
-      default -> run.tx().put(ref, fitting);
+      default -> {
+        run.tx().find(ref); // An edit's plain put needs that.
+        run.tx().put(ref, fitting);
+      }
     }
 
     wrote(ref, fitting.digest());
