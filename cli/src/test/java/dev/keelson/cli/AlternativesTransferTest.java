@@ -583,7 +583,8 @@ class AlternativesTransferTest extends RestoreFixture {
     Keelson db = Keelson.of(connect(original.options()));
     RefSet<Pipe> pipes = createPipes(db, 11_000);
     db.alternative("trial")
-        .write("widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+        .write(
+            "widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
 
     assertExportIsRefused(original, "\"trial\", the edit \"widen\" has a query that stopped");
   }
@@ -616,7 +617,8 @@ class AlternativesTransferTest extends RestoreFixture {
     db.write(
         tx -> IntStream.range(0, 600).forEach(bore -> pipes.add(tx, tx.create(new Pipe(bore)))));
     db.alternative("trial")
-        .write("widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+        .write(
+            "widen", tx -> tx.overwrite(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
 
     assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
   }

@@ -331,7 +331,8 @@ class SessionFileRestoreTest extends RestoreFixture {
     try (EditingSession session = db.raw().edit(file)) {
       session.write("scan", tx -> ((Tx) tx).createAt(ON_A_LATER_SHARD, VALUE));
       session.write(
-          "link", tx -> tx.modify(list, _ -> ByteBuffer.allocate(8).putLong(ON_A_LATER_SHARD).array()));
+          "link",
+          tx -> tx.modify(list, _ -> ByteBuffer.allocate(8).putLong(ON_A_LATER_SHARD).array()));
     }
 
     assertThat(restore(backup(original)).edit(file).clashes())

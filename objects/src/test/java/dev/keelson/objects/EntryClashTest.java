@@ -96,7 +96,8 @@ class EntryClashTest {
 
   @Test
   void aPhantomThatComesDuringTheSaveIsAClash() {
-    session.write("if free", tx -> tx.overwrite(pipe, new Pipe((int) index.range(tx, 11, 19).count())));
+    session.write(
+        "if free", tx -> tx.overwrite(pipe, new Pipe((int) index.range(tx, 11, 19).count())));
     assertThatThrownBy(() -> session.save(_ -> put(15))).isInstanceOf(ConflictException.class);
   }
 

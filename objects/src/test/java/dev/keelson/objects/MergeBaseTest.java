@@ -59,7 +59,8 @@ class MergeBaseTest {
     Pipe shown = session.read(view -> view.get(pipe));
     bob.write(tx -> tx.put(pipe, new Pipe(50, 2)));
     session.write(
-        "widen", tx -> tx.overwrite(pipe, new Pipe(80, (bodyReads ? tx.get(pipe) : shown).length())));
+        "widen",
+        tx -> tx.overwrite(pipe, new Pipe(80, (bodyReads ? tx.get(pipe) : shown).length())));
     bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
     if (isReopened) {
       session.close();

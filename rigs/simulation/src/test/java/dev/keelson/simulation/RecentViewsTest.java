@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
@@ -15,6 +16,7 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +25,16 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a distant viewer waits, and what it costs. Time is virtual, so a wait can be seen. */
 final class RecentViewsTest {
   private static final long ROUND_TRIP = 240 * MILLIS;
   private static final Duration AGE = Duration.ofSeconds(4);
+  private static final Duration LONG_AGE = Duration.ofMinutes(1);
 
   private final Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(1 << 30));
   private final User writer = scene.connect(scene.leader());
@@ -134,6 +139,36 @@ final class RecentViewsTest {
     writer.increment(part);
     scene.world.run(5 * SECONDS);
     assertThat(withoutWaiting(this::recentCount)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A young snapshot counts as being online, so the edit asks the cluster for ids",
+      withExceptions = UnavailableException.class)
+  void aRecentEditCreatesAnObjectInAnOutage(@TempDir Path folder) {
+    EditingSession session = drawnBeforeAnOutage(folder);
+    viewer.call(_ -> session.writeRecent(LONG_AGE, "add", tx -> tx.create(new byte[1])));
+    assertThat(session.edits()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A file's display asks whether a copy has saved its edits, which is not cached",
+      withExceptions = UnavailableException.class)
+  void aRedrawGoesOnAfterAnOfflineEdit(@TempDir Path folder) {
+    EditingSession session = drawnBeforeAnOutage(folder);
+    assertThatNoException()
+        .isThrownBy(() -> viewer.call(_ -> session.write("add", tx -> tx.create(new byte[1]))));
+    byte[] shown = viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part)));
+    assertThat(shown).isNotNull();
+  }
+
+  private EditingSession drawnBeforeAnOutage(Path folder) {
+    EditingSession session = viewer.call(db -> db.edit(folder.resolve("work")));
+    viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part)));
+    scene.cluster.machines().forEach(machine -> machine.program().freeze());
+    scene.world.run(4 * SECONDS);
+    return session;
   }
 
   @Test

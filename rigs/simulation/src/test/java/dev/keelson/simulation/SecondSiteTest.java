@@ -827,7 +827,12 @@ class SecondSiteTest {
     ann.call(
         _ -> {
           byte[] shown = session.read(view -> view.get(other));
-          session.write("more", tx -> { tx.get(other); tx.put(other, new byte[] {(byte) (shown[0] + 7)}); });
+          session.write(
+              "more",
+              tx -> {
+                tx.get(other);
+                tx.put(other, new byte[] {(byte) (shown[0] + 7)});
+              });
           return session.save();
         });
 

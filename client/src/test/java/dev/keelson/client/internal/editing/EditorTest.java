@@ -156,7 +156,12 @@ class EditorTest extends ScriptedTest {
               });
         });
     session.save();
-    session.write("from the display", tx -> { tx.get(X); tx.put(X, bytes(1)); });
+    session.write(
+        "from the display",
+        tx -> {
+          tx.get(X);
+          tx.put(X, bytes(1));
+        });
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
 

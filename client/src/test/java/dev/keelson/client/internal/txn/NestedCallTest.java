@@ -106,7 +106,10 @@ class NestedCallTest extends ScriptedTest {
     EditingSession session = db.edit((_, _) -> {});
     session.write(
         "copy",
-        tx -> { byte[] read = bytes(readXWhileMoving(tx, new AtomicBoolean(), readsBeforeTheMove)); tx.modify(Y, _ -> read); });
+        tx -> {
+          byte[] read = bytes(readXWhileMoving(tx, new AtomicBoolean(), readsBeforeTheMove));
+          tx.modify(Y, _ -> read);
+        });
     assertThat(session.clashes()).extracting(EditingSession.Clash::id).containsExactly(X);
     assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
   }
