@@ -6,6 +6,6 @@ It then failed `ShortAuditTest` in a full run of the tests, with an update that 
 **Fix.** A race ends after four losses, the number after which any other update reserves all that it reads. That leaves four attempts under a reservation, and one constant fewer.
 It is no hard bound: an attempt whose reservation runs out can still lose.
 
-**Tests.** `HeatTest.aRaceEndsAfterFourLosses`. That class had pinned the 32, and seven losses with no reservation. Both cases now expect the reservations, which the old code does not make. The audit is unchanged.
+**Tests.** `HeatTest.aRaceEndsAfterFourLosses`. That class had pinned the 32, and seven losses with no reservation. Both now expect one after the fourth loss, which the old code does not make. The audit is unchanged.
 
 **Cost.** More updates on busy pages reserve. In the race's own trials 16 and 32 losses differed little, and the rule before it, which was stricter than this one, gave `swarm` a p99 of about a second in place of 0.2. `swarm` has not been timed with this change.

@@ -57,14 +57,7 @@ final class HeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1 2 3, 0",
-    "1 2 3 4 5 6 7, 4",
-    "1 1, 1",
-    "1 2 3 1, 1",
-    "1+2 2+3 3+4, 0",
-    "1+2 3+4 2+3, 1"
-  })
+  @CsvSource({"1 2 3, 0", "1 2 3 4, 1", "1 1, 1", "1 2 3 1, 1", "1+2 2+3 3+4, 0", "1+2 3+4 2+3, 1"})
   void aQuickUpdateReservesOnceALossBringsNoNewObject(String changed, int reservations) {
     List<long[]> losses =
         Stream.of(changed.split(" "))
