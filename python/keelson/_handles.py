@@ -71,7 +71,8 @@ class Index(Handle, Generic[K, T]):
         return self.get_all(view, [key])[0]
 
     def get_all(self, view: View, keys: list[K]) -> list[Ref[T] | None]:
-        answer = view._call("indexGet", index=self.id, keys=[self._keys.encode(k) for k in keys])
+        encoded = [self._keys.encode(key) for key in keys]
+        answer = view._call("indexGet", index=self.id, keys=encoded, microseconds=True)
         return [None if id is None else Ref(self.target, id) for id in answer["objects"]]
 
     def range(
@@ -116,7 +117,7 @@ class Index(Handle, Generic[K, T]):
 
     def _change(self, tx: Transaction, op: str, **arguments: Any) -> None:
         tx._index_changes[self.id] += 1
-        tx._call(op, index=self.id, **arguments)
+        tx._call(op, index=self.id, microseconds=True, **arguments)
 
 
 class Query(Generic[T]):
@@ -124,7 +125,7 @@ class Query(Generic[T]):
 
     def __init__(self, table: Table[T], **arguments: object) -> None:
         self._target = table.target
-        self._arguments: dict[str, Any] = {"table": table.id, **arguments}
+        self._arguments: dict[str, Any] = {"table": table.id, "microseconds": True, **arguments}
 
     def _run(self, view: View) -> Iterator[Ref[T]]:
         view._check_queryable(self._arguments["table"], self._arguments.get("fields", []))
@@ -228,7 +229,7 @@ class Table(Handle, Generic[T]):
         encoded = list(map(index._encode, keys))
         named = index._named_for(self.target)
         view._check_queryable(self.id, named["fields"])
-        answer = view._call("tableFind", table=self.id, keys=encoded, **named)
+        answer = view._call("tableFind", table=self.id, keys=encoded, microseconds=True, **named)
         return [None if id is None else Ref(self.target, id) for id in answer["objects"]]
 
     def all(self) -> Query[T]:

@@ -131,6 +131,8 @@ def _scalar_of(hint: Any) -> Codec:
 
 def _number(stored: Json) -> Decimal:
     mark, content = marked(stored)
+    if type(stored) is float and abs(stored) >= 2**53:
+        return Decimal(stored)  # Its shortest decimal may be another integer, and another key.
     if mark in ("$decimal", "$integer", "$double") or type(stored) in (int, float):
         return Decimal(str(content))
     raise TypeError
@@ -192,8 +194,7 @@ def _read_duration(stored: Json) -> Any:
     total = ((int(days) * 24 + int(hours)) * 60 + int(minutes)) * 60 * unit + int(
         seconds + fraction
     )
-    micros = abs(total) * 10**6 // unit
-    return _TimeDelta(microseconds=-micros if total < 0 else micros).spelled(stored)
+    return _TimeDelta(microseconds=total * 10**6 // unit).spelled(stored)
 
 
 def _write_duration(value: timedelta) -> str:

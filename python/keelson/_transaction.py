@@ -104,6 +104,17 @@ class View:
                 f" so a query by the key that you would see misses it. Store that key with {MEND}"
             )
 
+    def _refusals(self, refs: list[Ref[Any]]) -> dict[int, WrongTypeError]:
+        """What `find` raises for each that it refuses."""
+        refusals = {}
+        for ref, copy in self._fetch(refs):
+            try:
+                if copy:
+                    copy.read(ref, self._made, self._check_keys)
+            except WrongTypeError as error:
+                refusals[ref.id] = error
+        return refusals
+
     def _check_queryable(self, table: int, fields: list[str]) -> None:
         if fields and self._misleading and self._misleading.get(table, set()).issuperset(fields):
             raise WrongTypeError(

@@ -4,15 +4,19 @@ import contextlib
 import threading
 import time
 from collections.abc import Callable
-from typing import Generic, Self, TypeVar, cast
+from functools import partial
+from typing import Any, Generic, Self, TypeVar, cast
 
-from ._binding import read_object
 from ._codec import Json
-from ._errors import BridgeError, error_in
+from ._copies import Copy, KeyCheck
+from ._errors import BridgeError, UnavailableError, WrongTypeError, error_in
 from ._handles import Ref
 from ._pipe import Call, Message, Pipe
 
 T = TypeVar("T")
+
+Refusals = Callable[[list[Ref[Any]]], dict[int, WrongTypeError]]
+"""Gives what `get` raises for those of these objects that it refuses, by id."""
 
 
 class Change(Generic[T]):
@@ -21,15 +25,38 @@ class Change(Generic[T]):
     One that has left a followed query, deleted or not, has the value None and the commit 0.
     """
 
-    def __init__(self, ref: Ref[T], commit: int, stored: Json) -> None:
+    def __init__(self, ref: Ref[T], commit: int, stored: Json, check: KeyCheck) -> None:
         self.ref = ref
         self.commit = commit
         self._stored = stored
+        self._check = check
 
     @property
     def value(self) -> T | None:
-        """The new value, or None if the object was deleted. It may raise `WrongTypeError`."""
-        return None if self._stored is None else cast(T, read_object(self.ref, self._stored))
+        """The new value, or None if it was deleted. Raises `WrongTypeError` if `get` would."""
+        if self._stored is None:
+            return None
+        return cast(T, Copy(self._stored).read(self.ref, {}, self._check))
+
+
+class _WatchedKeys:
+    """Keeps a batch of changes from showing a key that a query would miss.
+
+    It reads the batch's members once, and only if their class changes one of them.
+    """
+
+    def __init__(self, refusals: Refusals, members: list[Ref[Any]]) -> None:
+        self._ask = partial(refusals, members)
+        self._refusals: dict[int, WrongTypeError] | None = None
+
+    def check(self, member: Ref[Any], table: int, altered: Json) -> None:
+        if self._refusals is None:
+            try:
+                self._refusals = self._ask()
+            except (BridgeError, UnavailableError):
+                self._refusals = {}  # No query is answered either.
+        if member.id in self._refusals:
+            raise self._refusals[member.id]
 
 
 class Watch(Generic[T]):
@@ -42,8 +69,14 @@ class Watch(Generic[T]):
     # first computes, and then changes the state by assignments alone.
 
     def __init__(
-        self, pipe: Pipe, ref_of: Callable[[int], Ref[T]], op: str, subject: Message
+        self,
+        pipe: Pipe,
+        ref_of: Callable[[int], Ref[T]],
+        refusals: Refusals,
+        op: str,
+        subject: Message,
     ) -> None:
+        self._refusals = refusals
         self._pipe = pipe
         self._ref_of = ref_of
         self._id = pipe.new_id()
@@ -109,9 +142,12 @@ class Watch(Generic[T]):
 
     def _receive(self, call: Call) -> None:
         answer = call.answer()
+        told = answer.get("changes", ())
+        members = [self._ref_of(c["object"]) for c in told if "table" in (c["state"] or ())]
+        check = _WatchedKeys(self._refusals, members).check
         changes = [
-            Change(self._ref_of(c["object"]), c["commit"], c["state"])
-            for c in reversed(answer.get("changes", ()))
+            Change(self._ref_of(c["object"]), c["commit"], c["state"], check)
+            for c in reversed(told)
         ]
         with self._changing:
             if self._asked is call:

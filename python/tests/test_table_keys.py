@@ -41,6 +41,19 @@ class TableKeysTest(unittest.TestCase):
         with self.assertRaises(ConstraintError):
             self.db.write(lambda tx: table.create(tx, Drawing("D-1")))
 
+    def test_neither_a_watch_nor_a_followed_query_shows_a_key_that_its_class_changes(self):
+        table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
+        raw = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
+        with self.db.follow(table.all()) as followed:
+            self.assertRaisesRegex(WrongTypeError, "modify", lambda: next(followed).value)
+        with self.db.watch([Ref(Drawing, raw.id)]) as watch:
+            self.db.write(lambda tx: tx.put(raw, LOWER_CASE.replace(number="d-2")))
+            self.assertRaisesRegex(WrongTypeError, "modify", lambda: next(watch).value)
+            self.db.drop_index(table, BY_NUMBER)
+            self.db.write(lambda tx: tx.put(raw, LOWER_CASE.replace(number="d-3")))
+            change = next(watch)
+            self.assertEqual(self.db.read(lambda view: change.value), Drawing("D-3"))
+
     def table_of(self, cls, *members):
         table = self.db.update(lambda tx: tx.create_table(cls))
         refs = self.db.update(

@@ -110,7 +110,7 @@ class JavaObjectTest(unittest.TestCase):
         self.assertEqual(str(read.price), "1.50")
         self.assertTrue(read.huge == -(10**5000))
         self.assertEqual(read.made, datetime(2027, 1, 15, 8, 0, 0, 123456, UTC))
-        self.assertEqual(read.cure, timedelta(seconds=-90061, microseconds=1))
+        self.assertEqual(read.cure, timedelta(seconds=-90061))
         self.assertEqual((read.mesh, read.metal), (b"\0\xff\2", Metal.COPPER))
         self.assertEqual(read.fittings, (Valve("V1", None), Bend(90)))
         self.assertEqual((read.attributes, read.frames[12].z), ({"$ref": 7}, 1e21))

@@ -22,7 +22,8 @@ record ProgramCall(long id, String op, JsonNode arguments) {
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal area \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
-          types defaults cursor indexes at values announce records commit maxAgeMillis known toTheEnd\
+          types defaults cursor indexes at values announce records commit maxAgeMillis known toTheEnd \
+          microseconds\
           """
               .split(" "));
 
@@ -98,12 +99,13 @@ record ProgramCall(long id, String op, JsonNode arguments) {
 
   /** The table of a query, bound to the index's types if the query gives them. */
   DocumentTable queriedTable() {
-    return !has("types")
-        ? table()
-        : table()
-            .using(
-                new DocumentTable.Declaration(
-                    texts("fields"), texts("types"), false, false, has("box"), defaults()));
+    if (!has("types")) {
+      return table();
+    }
+    var index =
+        new DocumentTable.Declaration(
+            texts("fields"), texts("types"), false, false, has("box"), defaults());
+    return flag("microseconds") ? table().usingInMicroseconds(index) : table().using(index);
   }
 
   DocumentTable.Declaration declaration(String name) {

@@ -32,7 +32,9 @@ final class ReadCalls {
       case "roots" -> Json.object("roots", Json.MAPPER.valueToTree(view.raw().roots()));
       case "indexGet" -> {
         DocumentIndex index = index(view, call);
-        yield ids(call.values("keys").stream().map(key -> index.get(view, key)));
+        yield ids(
+            call.values("keys").stream()
+                .map(key -> index.get(view, meantKey(view, index, call, key))));
       }
       case "indexRange" -> range(view, call);
       case "tableFind" -> {
@@ -70,6 +72,11 @@ final class ReadCalls {
 
   static DocumentIndex index(ObjectView view, ProgramCall call) {
     return DocumentIndex.open(view, call.number("index"));
+  }
+
+  /** The stored key that the program means by one that it gives. */
+  static JsonNode meantKey(ObjectView view, DocumentIndex index, ProgramCall call, JsonNode key) {
+    return call.flag("microseconds") ? index.keyInSameMicrosecond(view, key) : key;
   }
 
   private static ObjectNode ids(Stream<Optional<Ref<Document>>> found) {

@@ -8,6 +8,7 @@ import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Handle;
 import dev.keelson.objects.ObjectTransaction;
+import java.util.Map;
 
 /** The calls that only an update takes. */
 final class Writes {
@@ -72,8 +73,21 @@ final class Writes {
       case "rootPut" -> Documents.setRoot(tx, call.text("name"), call.ref("object"));
       case "rootRemove" -> tx.raw().removeRoot(call.text("name"));
       case "message" -> tx.setMessage(call.text("text"));
-      case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));
-      case "indexRemove" -> ReadCalls.index(tx, call).remove(tx, call.value("key"));
+      case "indexPut" -> {
+        DocumentIndex index = ReadCalls.index(tx, call);
+        index.putAll(
+            tx,
+            call.entries("entries").stream()
+                .map(
+                    entry ->
+                        Map.entry(
+                            ReadCalls.meantKey(tx, index, call, entry.getKey()), entry.getValue()))
+                .toList());
+      }
+      case "indexRemove" -> {
+        DocumentIndex index = ReadCalls.index(tx, call);
+        index.remove(tx, ReadCalls.meantKey(tx, index, call, call.value("key")));
+      }
       case "indexDelete" -> ReadCalls.index(tx, call).delete(tx);
       case "tableAdd" -> call.tableToJoin().add(tx, call.ref("member"));
       case "tableRemove" -> call.table().remove(tx, call.ref("member"));

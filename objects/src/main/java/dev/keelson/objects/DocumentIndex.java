@@ -1,7 +1,10 @@
 package dev.keelson.objects;
 
+import static java.time.temporal.ChronoField.NANO_OF_SECOND;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Node;
@@ -9,6 +12,9 @@ import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Scalar;
 import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.objects.internal.structures.TypedForms;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** An {@link Index} for a program that has no Java records. Keys are given as they are stored. */
 public final class DocumentIndex {
   private static final Decoder<String> TYPE = TypedForms::storedType;
+  private static final int MICROSECOND_NANOS = 1000;
 
   private final Scalar keys;
   private final Index<Comparable<Object>, Document> index;
@@ -53,6 +60,42 @@ public final class DocumentIndex {
   /** See {@link Index#get}. */
   public Optional<Ref<Document>> get(ObjectView view, JsonNode key) {
     return index.get(view, key(key));
+  }
+
+  /**
+   * The stored key that a program means if it rounds times down to microseconds: the one that it
+   * sees as equal to this key. If there is none, or this is no such time, it is the key itself.
+   *
+   * @throws DuplicateKeyException if several are in that microsecond, and none is just this key
+   */
+  public JsonNode keyInSameMicrosecond(ObjectView view, JsonNode key) {
+    Comparable<Object> first = key(key);
+    Object last =
+        switch ((Object) first) {
+          case Duration time when time.toNanosPart() % MICROSECOND_NANOS == 0 ->
+              time.plusNanos(MICROSECOND_NANOS - 1);
+          case Temporal time
+              when time.isSupported(NANO_OF_SECOND)
+                  && time.get(NANO_OF_SECOND) % MICROSECOND_NANOS == 0 ->
+              time.plus(MICROSECOND_NANOS - 1, ChronoUnit.NANOS);
+          default -> null;
+        };
+    if (last == null || index.get(view, first).isPresent()) {
+      return key;
+    }
+    var equal =
+        index
+            .range(view, first, null)
+            .limit(2)
+            .takeWhile(entry -> entry.getKey().compareTo(last) <= 0)
+            .toList();
+    if (equal.size() > 1) {
+      throw new DuplicateKeyException(
+          "%s has several keys in the microsecond of %s. Pass on one that a range gives"
+              .formatted(index, first),
+          equal.stream().map(entry -> entry.getValue().id()).toList());
+    }
+    return equal.isEmpty() ? key : keys.write(equal.getFirst().getKey());
   }
 
   /** See {@link Index#putAll}. Of entries with the same key, the last counts. */

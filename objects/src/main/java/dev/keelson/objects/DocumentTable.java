@@ -22,6 +22,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -84,6 +85,19 @@ public final class DocumentTable {
           box ? IndexSpec.Kind.BOX : unique ? IndexSpec.Kind.UNIQUE : IndexSpec.Kind.PLAIN,
           List.of(parts),
           restrict);
+    }
+
+    /** The index as a program reads it whose times end at microseconds. */
+    private IndexSpec specInMicroseconds() {
+      IndexSpec exact = spec();
+      List<KeyField> parts = new ArrayList<>(exact.fields());
+      for (int i = 0; i < parts.size(); i++) {
+        if (parts.get(i).order() == KeyField.Order.TIME
+            && classOf(types.get(i)) != LocalDate.class) {
+          parts.set(i, parts.get(i).inMicroseconds());
+        }
+      }
+      return new IndexSpec(exact.kind(), List.copyOf(parts), exact.restricts());
     }
 
     private List<KeyField.Default> defaultsOf(String field) {
@@ -165,6 +179,14 @@ public final class DocumentTable {
   /** The same table, for queries that only an index with these fields and types may answer. */
   public DocumentTable using(Declaration index) {
     return new DocumentTable(id, index.spec(), family);
+  }
+
+  /**
+   * Like {@link #using}, for a program that rounds times down to microseconds. Its queries go by
+   * the times that it sees. If an index begins with a time, a look-up costs as much as a range.
+   */
+  public DocumentTable usingInMicroseconds(Declaration index) {
+    return new DocumentTable(id, index.specInMicroseconds(), family);
   }
 
   /**
@@ -296,7 +318,13 @@ public final class DocumentTable {
       throw new IllegalArgumentException(
           "Many members can have %.200s in the %s. Use a query.".formatted(key, index));
     }
-    return table.onlyOne(where(view, unique, key), key);
+    // Of several members in one microsecond, the very time that is stored still finds its own.
+    List<KeyField> exact = index.fields().stream().map(KeyField::inNanoseconds).toList();
+    Optional<Ref<Document>> found =
+        table.onlyOne(where(view, new IndexSpec(unique.kind(), exact, false), key), key);
+    return found.isPresent() || exact.equals(index.fields())
+        ? found
+        : table.onlyOne(where(view, unique, key), key);
   }
 
   /** See {@link Table#where}. */
@@ -389,7 +417,7 @@ public final class DocumentTable {
 
   private static boolean fits(JsonNode value, KeyField field) {
     return switch (field.type()) {
-      case TEXT -> value.isTextual();
+      case TEXT, MICROSECONDS -> value.isTextual();
       case FLAG -> value.isBoolean();
       case EXACT, FLOAT, DOUBLE -> value.isNumber();
       case REFERENCE, UNSTATED ->

@@ -253,11 +253,13 @@ public final class Keelson implements AutoCloseable {
     refs.forEach(ref -> byId.put(ref.id(), ref));
     return database.watch(
         ObjectView.ids(refs),
-        changes ->
-            listener.accept(
-                changes.stream()
-                    .map(change -> typed(Objects.requireNonNull(byId.get(change.id())), change))
-                    .toList()));
+        changes -> {
+          WatchedKeys keys = new WatchedKeys(database);
+          listener.accept(
+              changes.stream()
+                  .map(change -> typed(Objects.requireNonNull(byId.get(change.id())), change, keys))
+                  .toList());
+        });
   }
 
   /** Like {@link #watch(Collection, Consumer)} for one object. */
@@ -265,8 +267,9 @@ public final class Keelson implements AutoCloseable {
     return watch(List.of(ref), changes -> changes.forEach(listener));
   }
 
-  private static <T> Change<T> typed(Ref<T> ref, Watch.Change change) {
-    return new Change<>(ref, change.version(), change.isDenied() ? null : change.value());
+  private static <T> Change<T> typed(Ref<T> ref, Watch.Change change, WatchedKeys keys) {
+    return new Change<>(
+        ref, change.version(), change.isDenied() ? null : change.value(), keys::check);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.objects.internal.codec.Declared;
+import dev.keelson.objects.internal.codec.EnumBinding;
 import dev.keelson.objects.internal.codec.RecordBinding;
 import dev.keelson.objects.internal.codec.Scalar;
 import dev.keelson.objects.internal.structures.KeyValues;
@@ -131,6 +132,11 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
         hasEnded = true;
       } else if (hasEnded) {
         throw new IllegalArgumentException("Only the last parts of a key can be left open: " + key);
+      } else if (scalars.get(i) instanceof EnumBinding constants && constants.isFallback(value)) {
+        throw new IllegalArgumentException(
+            ("%s is a @Fallback, which is never stored, and so is no key of the %s. Declare what it"
+                    + " stands for, or filter the members that Table.all gives")
+                .formatted(value, this));
       } else {
         encoded.add(KeyValues.of(scalars.get(i).write(value)));
       }

@@ -207,10 +207,14 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** Is told that a member which is being read shows other keys than it has in these indexes. */
   void onChangedKeys(long table, List<IndexSpec> indexes) {
-    throw new WrongTypeException(
+    throw changedKey(indexes.getFirst());
+  }
+
+  static WrongTypeException changedKey(IndexSpec index) {
+    return new WrongTypeException(
         ("its record's constructor changes its key in the %s, so a query by the key that you would"
                 + " see misses it. Store that key with tx.modify(member, same -> same)")
-            .formatted(indexes.getFirst()));
+            .formatted(index));
   }
 
   /** Refuses a query that would miss a member by the key that this view has shown. */

@@ -59,12 +59,19 @@ class SpellingTest extends SharedObjects {
   }
 
   @Test
+  void aLargeDoubleIsReadAsTheIntegerThatItIs() {
+    Ref<Wide> ref = store(new Wide(0x1p60 + 256));
+    assertThat(read(ref, Whole.class).n()).isEqualTo((1L << 60) + 256);
+    modify(ref.as(Whole.class), same -> same);
+    assertThat(read(ref).n()).isEqualTo(0x1p60 + 256);
+  }
+
+  @Test
   void aNumberThatIsRoundedIsNotWritten() {
     Map<Object, Class<?>> rounded =
         Map.of(
             new Wide(123456.789), Narrow.class,
             new Wide(1e-60), Narrow.class,
-            new Wide(0x1p60 + 256), Whole.class,
             new Whole((1L << 24) + 1), Narrow.class,
             new Whole((1L << 53) + 1), Wide.class,
             new Whole(Long.MAX_VALUE), Wide.class,

@@ -11,6 +11,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.objects.internal.codec.RecordAccess;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -357,6 +359,63 @@ class TableKeysTest {
       assertThat(found(view -> drawings.where(view, byNumber, number))).containsExactly(member);
       db.write(
           tx -> Stream.generate(() -> new CapitalDrawing("x")).limit(1500).forEach(tx::create));
+    }
+  }
+
+  @Test
+  void neitherAWatchNorAFollowedQueryShowsIt() throws InterruptedException {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<OlderDrawing> older = store(drawings, new OlderDrawing("d-1"));
+    var changes = new LinkedBlockingQueue<Change<CapitalDrawing>>();
+    db.follow(drawings::all, matches -> changes.addAll(matches.present())).close();
+    assertThatThrownBy(changes.take()::value).hasMessageContaining("modify");
+
+    try (var watch = db.watch(older.as(CapitalDrawing.class), changes::add)) {
+      db.write(tx -> tx.put(older, new OlderDrawing("d-2")));
+      assertThatThrownBy(changes.take()::value).hasMessageContaining("modify");
+      db.dropIndex(drawings, byNumber);
+      db.write(tx -> tx.put(older, new OlderDrawing("d-3")));
+      assertThat(changes.take().value()).contains(new CapitalDrawing("D-3"));
+    }
+  }
+
+  enum Metal {
+    STEEL,
+    @Fallback
+    UNKNOWN
+  }
+
+  record Ingot(Metal metal) {}
+
+  @Test
+  void aFallbackIsNoKey() {
+    var byMetal = KeyIndex.of(Ingot.class, "metal", Metal.class);
+    Table<Ingot> ingots = db.update(tx -> tx.createTable(Ingot.class, byMetal));
+    assertThat(found(view -> ingots.where(view, byMetal, Metal.STEEL))).isEmpty();
+    assertThatThrownBy(() -> found(view -> ingots.where(view, byMetal, Metal.UNKNOWN)))
+        .hasMessageContaining("@Fallback");
+    assertThatThrownBy(() -> found(view -> ingots.range(view, byMetal, Metal.UNKNOWN, null)))
+        .hasMessageContaining("@Fallback");
+  }
+
+  @StoredAs("Size")
+  record WholeSize(BigInteger wall) {}
+
+  @Test
+  void aLargeDoubleIsFoundByTheExactNumberThatItReadsAs() {
+    var byDecimal = KeyIndex.of(ExactSize.class, "wall", BigDecimal.class);
+    var byWhole = KeyIndex.of(WholeSize.class, "wall", BigInteger.class);
+    Table<ExactSize> sizes = db.update(tx -> tx.createTable(ExactSize.class, byDecimal));
+    for (double wall : new double[] {50, 0x1p53, 0x1p62, 1e23, -1e300}) {
+      Ref<ExactSize> member = store(sizes, new DoubleSize(wall)).as(ExactSize.class);
+      Ref<WholeSize> whole = member.as(WholeSize.class);
+      Table<WholeSize> wholes = as(sizes, WholeSize.class);
+      assertThat(found(view -> sizes.where(view, byDecimal, view.get(member).wall())))
+          .containsExactly(member);
+      assertThat(found(view -> wholes.where(view, byWhole, view.get(whole).wall())))
+          .containsExactly(whole);
     }
   }
 

@@ -132,7 +132,7 @@ public final class TableSearch {
       return Document.reference(Long.parseLong(text.replace("#", "")));
     }
     return switch (field.type()) {
-      case TEXT, REFERENCE -> TextNode.valueOf(text);
+      case TEXT, MICROSECONDS, REFERENCE -> TextNode.valueOf(text);
       case EXACT, FLOAT, DOUBLE -> number(text, field.path());
       case FLAG -> {
         if (!text.matches("true|false")) {

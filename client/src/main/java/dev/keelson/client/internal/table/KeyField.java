@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +29,9 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
   /** That of {@link Instant#MIN} and {@link Instant#MAX}, without its sign. */
   private static final String YEAR_BEYOND_DATES = "1000000000-";
 
+  /** In seconds, as times are in a key. */
+  static final BigDecimal MICROSECOND = new BigDecimal("0.000001");
+
   /** How a field's values are ordered. */
   public enum Order {
     VALUE,
@@ -49,7 +53,9 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
     /** A number that is never rounded. */
     EXACT,
     FLOAT,
-    DOUBLE;
+    DOUBLE,
+    /** A time, rounded down to a microsecond. Only a query declares it. */
+    MICROSECONDS;
 
     private boolean isNumber() {
       return this == EXACT || this == FLOAT || this == DOUBLE;
@@ -113,10 +119,28 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
       return stored;
     }
     return switch (order) {
-      case TIME -> secondsOf(text);
+      case TIME -> isInMicroseconds() ? toMicroseconds(secondsOf(text)) : secondsOf(text);
       case UUID -> text.toLowerCase(Locale.ROOT);
       case VALUE, NONE -> text;
     };
+  }
+
+  /** The same field of times, for a query by a program that reads no nanoseconds. */
+  public KeyField inMicroseconds() {
+    return new KeyField(path, order, Type.MICROSECONDS, defaults);
+  }
+
+  /** The field that {@link #inMicroseconds} was given, or else this one. */
+  public KeyField inNanoseconds() {
+    return isInMicroseconds() ? new KeyField(path, order, Type.TEXT, defaults) : this;
+  }
+
+  boolean isInMicroseconds() {
+    return type == Type.MICROSECONDS;
+  }
+
+  static BigDecimal toMicroseconds(BigDecimal seconds) {
+    return seconds.setScale(MICROSECOND.scale(), RoundingMode.FLOOR);
   }
 
   Number rounded(Number number) {
@@ -133,6 +157,7 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
         && (type == other.type
             || type == Type.UNSTATED
             || other.type == Type.UNSTATED
+            || other.isInMicroseconds()
             || (type.isNumber() && other.type.isNumber()));
   }
 
@@ -167,6 +192,7 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
     return matches(other)
         && (type == other.type
             || isCoarserThan(other)
+            || other.isInMicroseconds()
             || type == Type.UNSTATED
             || other.type == Type.UNSTATED)
         && defaults.stream().noneMatch(own -> other.defaults.stream().anyMatch(own::contradicts));

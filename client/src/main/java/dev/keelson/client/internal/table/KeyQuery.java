@@ -4,6 +4,7 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -66,7 +67,7 @@ final class KeyQuery {
     KeyRange sources = query.sourcesOf(key, false);
     return query
     .new Rekeyed(
-        query.stored(0).isFinerThan(query.wanted(0))
+        query.stored(0).isFinerThan(query.wanted(0)) || query.wanted(0).isInMicroseconds()
             ? query.reader.range(table, index, sources, true)
             : query.reader.inOneStripe(table, index, sources),
         true);
@@ -110,6 +111,7 @@ final class KeyQuery {
 
   private boolean readsAlike(int field) {
     return field < firstMoved
+        && !wanted(field).isInMicroseconds()
         && !stored(field).isFinerThan(wanted(field))
         && !stored(field).isCoarserThan(wanted(field));
   }
@@ -160,7 +162,9 @@ final class KeyQuery {
     List<TableKey> values = key.split();
     TableKey prefix = TableKey.EMPTY;
     for (int i = 0; i < Math.min(values.size(), firstMoved); i++) {
-      if (readsAlike(i) || !(values.get(i).number() instanceof Double number)) {
+      if (wanted(i).isInMicroseconds() && values.get(i).decimal() instanceof BigDecimal time) {
+        return KeyRange.halfOpen(prefix.and(time), prefix.and(time.add(KeyField.MICROSECOND)));
+      } else if (readsAlike(i) || !(values.get(i).number() instanceof Double number)) {
         prefix = prefix.followedBy(values.get(i));
       } else if (stored(i).isFinerThan(wanted(i))) {
         return new KeyRange(
@@ -174,6 +178,22 @@ final class KeyQuery {
       }
     }
     return prefix.extensions();
+  }
+
+  /** An entry's key without the nanoseconds that the query does not read. */
+  private TableKey withTimesAsRead(Entry entry) {
+    if (spec.fields().stream().noneMatch(KeyField::isInMicroseconds)) {
+      return (TableKey) entry.key();
+    }
+    List<TableKey> values = ((TableKey) entry.key()).split();
+    TableKey key = TableKey.EMPTY;
+    for (int i = 0; i < values.size(); i++) {
+      key =
+          wanted(i).isInMicroseconds() && values.get(i).decimal() instanceof BigDecimal time
+              ? key.and(KeyField.toMicroseconds(time))
+              : key.followedBy(values.get(i));
+    }
+    return key.of(entry.id());
   }
 
   /** Whether an entry's key alone shows that the query reads it, and no other in its place. */
@@ -235,7 +255,7 @@ final class KeyQuery {
       }
       while (ahead instanceof Entry entry && !isBeyondFirstHeld(entry)) {
         if (standsAsItIs((TableKey) entry.key())) {
-          hold((TableKey) entry.key(), entry.id());
+          hold(withTimesAsRead(entry), entry.id());
         } else {
           holdKeysOf(entry.id());
         }

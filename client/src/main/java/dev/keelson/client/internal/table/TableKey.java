@@ -136,6 +136,11 @@ public final class TableKey implements Comparable<TableKey>, SkippingStart {
     return bytes[0] >= MINUS_INFINITY && bytes[0] <= NAN ? Double.valueOf(toString()) : null;
   }
 
+  /** Its one value, if that is a finite number. */
+  @Nullable BigDecimal decimal() {
+    return bytes[0] >= NEGATIVE && bytes[0] <= POSITIVE ? new BigDecimal(toString()) : null;
+  }
+
   /** The id in a key that begins with a reference, or else 0. */
   long target() {
     return bytes[0] == REFERENCE ? multiplyPage(ByteBuffer.wrap(bytes).getLong(1), UNSCRAMBLE) : 0;

@@ -48,6 +48,11 @@ final class EnumBinding extends Scalar {
         type, constants, marked.isEmpty() ? null : constants.get(marked.getFirst()));
   }
 
+  /** Whether this constant stands for the stored ones that the enum lacks. */
+  public boolean isFallback(Object constant) {
+    return constant == fallback;
+  }
+
   @Override
   String description() {
     return "a constant of " + type().getSimpleName();

@@ -5,11 +5,8 @@ import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.Cbor;
-import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import java.lang.reflect.Array;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.util.Objects;
 import java.util.function.Function;
@@ -82,11 +79,6 @@ public non-sealed class Scalar implements Binding {
   void noteLoss(Decoding in, Object value, JsonNode stored) {
     if (value instanceof Float || value instanceof Double) {
       Spellings.note(in, (Number) value, stored);
-    } else if ((value instanceof Long || value instanceof BigInteger)
-        && stored.isDouble()
-        && new BigDecimal(stored.doubleValue()).compareTo(stored.decimalValue()) != 0) {
-      // It was read from the double's shortest decimal, which past 2^53 may be another integer.
-      in.lose(Loss.Kind.ROUNDED, stored);
     }
   }
 

@@ -127,15 +127,22 @@ public final class Scalars {
     return value.bitLength() < Long.SIZE ? wholeNode(value) : new BigIntegerNode(value);
   }
 
+  /** Past 2^53 a double's shortest decimal may be another integer than it is, and than its key. */
+  private static BigDecimal decimalOf(JsonNode number) {
+    return number.isDouble() && Math.abs(number.doubleValue()) >= 0x1p53
+        ? new BigDecimal(number.doubleValue())
+        : number.decimalValue();
+  }
+
   private static long exactLong(JsonNode number) {
-    return number.isLong() ? number.longValue() : number.decimalValue().longValueExact();
+    return number.isLong() ? number.longValue() : decimalOf(number).longValueExact();
   }
 
   private static BigInteger exactBigInteger(JsonNode number) {
     if (number.isIntegralNumber()) {
       return number.bigIntegerValue();
     }
-    BigDecimal value = number.decimalValue();
+    BigDecimal value = decimalOf(number);
     if (Math.abs((long) value.scale()) > value.precision() + MOST_ZEROS) {
       throw new ArithmeticException("too many digits to write out");
     }
@@ -274,7 +281,7 @@ public final class Scalars {
     Decimal() {
       super(
           BigDecimal.class,
-          number(JsonNode::decimalValue),
+          number(Scalars::decimalOf),
           value -> DecimalNode.valueOf((BigDecimal) value));
     }
   }
