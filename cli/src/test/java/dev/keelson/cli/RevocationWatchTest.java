@@ -104,6 +104,7 @@ class RevocationWatchTest extends RestoreFixture {
     old.stop();
     standby.nodes().getFirst().close();
     int first = standby.folder().nodes().getFirst();
+    Files.delete(standby.folder().config(first).data().resolve("revoked-by-original"));
     standby.nodes().set(0, Node.start(standby.folder().config(first), Tuning.forHeap(256 << 20)));
     keelson("status", "--wait", standby.at()).succeeds();
     if (oneIsDown) {
@@ -114,6 +115,24 @@ class RevocationWatchTest extends RestoreFixture {
     keelson("promote", Clusters.GONE, forgetful.at()).succeeds();
 
     assertDenied(forgetful.options().withCredentials(ann));
+  }
+
+  @Test
+  void aRehearsalRemembersThroughARestartWhatItsLostOriginalHadRevoked() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster standby = successor(old, addresses(1));
+    keelson("restore", backup(old), standby.at()).succeeds();
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("ann");
+    }
+    restart(standby); // It asks as it starts.
+    old.stop();
+    restart(standby);
+
+    keelson("promote", Clusters.GONE, standby.at()).succeeds();
+
+    assertDenied(standby.options().withCredentials(ann));
   }
 
   /** How many connections its node has closed with a warning. */

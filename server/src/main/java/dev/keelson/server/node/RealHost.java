@@ -34,6 +34,7 @@ import dev.keelson.server.wire.WalRecord;
 import io.netty.channel.Channel;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ final class RealHost implements Host, Closeable {
   private final boolean usesTls;
   private final String advertised;
   private final long configuredDatabase;
+  private final Path dataFolder;
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
   private final WakeDelay wakeDelay;
@@ -102,6 +104,7 @@ final class RealHost implements Host, Closeable {
     usesTls = port.tls() != null;
     advertised = port.advertise();
     configuredDatabase = folder.database();
+    dataFolder = folder.folder();
     health = new ClusterHealth(port);
     predecessors = new PredecessorWatch(port);
     certificates =
@@ -145,7 +148,7 @@ final class RealHost implements Host, Closeable {
     }
     refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
     warnIfMoved(addressIn(status));
-    RevocationWatch.start(port, core, logic);
+    RevocationWatch.start(port, core, logic, dataFolder);
     network.listen(this::serveWeb);
     portOpenedMicros = nowMicros();
     certificates.ifPresent(watch -> watch.start(core));

@@ -12,6 +12,7 @@ import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
@@ -36,8 +37,11 @@ final class RevocationWatch {
   private final Network.Settings port;
   private final AgentRunner core;
   private final NodeLogic logic;
+  private final HeardNamesFile heard;
 
-  private RevocationWatch(Network.Settings port, AgentRunner core, NodeLogic logic) {
+  private RevocationWatch(
+      Network.Settings port, AgentRunner core, NodeLogic logic, HeardNamesFile heard) {
+    this.heard = heard;
     this.port = port;
     this.core = core;
     this.logic = logic;
@@ -47,9 +51,14 @@ final class RevocationWatch {
    * Waits for the first round, so that a node knows of what it missed before it opens its port.
    * Call it before the core runs. Without TLS a name proves nothing, and nobody is asked.
    */
-  static void start(Network.Settings port, AgentRunner core, NodeLogic logic) {
+  static void start(Network.Settings port, AgentRunner core, NodeLogic logic, Path dataFolder) {
     if (port.tls() != null) {
-      var watch = new RevocationWatch(port, core, logic);
+      var heard = new HeardNamesFile(dataFolder);
+      var earlier = new Reply.RevokedNames(heard.names());
+      if (!earlier.names().isEmpty()) {
+        core.submit(() -> logic.onRevokedByOriginal(earlier));
+      }
+      var watch = new RevocationWatch(port, core, logic, heard);
       long endNanos = System.nanoTime() + PERIOD.toNanos();
       for (CompletableFuture<Void> source : watch.round()) {
         source.completeOnTimeout(null, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join();
@@ -67,10 +76,15 @@ final class RevocationWatch {
             sources.peers(),
             answer -> {
               if (answer.names().contains(own)) {
-                logic.onRevokedByPeers(answer.era());
+                core.submit(() -> logic.onRevokedByPeers(answer.era()));
               }
             }),
-        ask(sources.originals(), logic::onRevokedByOriginal));
+        ask(
+            sources.originals(),
+            answer -> {
+              heard.add(answer.names());
+              core.submit(() -> logic.onRevokedByOriginal(answer));
+            }));
   }
 
   /** Backs off from a node of another authority, which logs a warning for each call. */
@@ -108,7 +122,7 @@ final class RevocationWatch {
       Reply.RevokedNames answer =
           StatusCall.ask(port, address, request, Reply.RevokedNames.class, PERIOD);
       untrusted.remove(address);
-      core.submit(() -> then.accept(answer));
+      then.accept(answer);
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof CertificateException) {

@@ -13,6 +13,7 @@ import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.PollAnswer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node without a leader cannot know who has been revoked, and so withholds its status. */
 class CutOffStatusTest {
@@ -66,6 +67,31 @@ class CutOffStatusTest {
     assertThat(health.nodes()).filteredOn(Health.Member::voter).hasSize(3);
     assertThat(health.summary()).contains("for an operator to vouch", "only on its own machine");
     assertThat(fromAfar("admin").ask(new Admin.Vouch())).isEqualTo(Reply.DONE);
+  }
+
+  private static final class RevokedAdminObeyed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The node cannot tell this admin from one who recovers it",
+      withExceptions = RevokedAdminObeyed.class)
+  void anAdminWhoWasRevokedWhileTheNodeWasDownCannotVouchForIt() {
+    cluster.awaitCheckpoint(3);
+    cluster.node(3).crash();
+    var _ = cluster.connect(1, "admin").send(new Admin.Revoke("admin")); // That ends its session.
+    cluster.run(1000);
+    assertRefused(new Client(cluster, 2, "admin").ask(new Admin.Vouch()), Reason.DENIED);
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(2).restart();
+    cluster.node(3).restart();
+    cluster.run(3000);
+
+    if (fromAfar("admin").ask(new Admin.Vouch()).equals(Reply.DONE)) {
+      throw new RevokedAdminObeyed();
+    }
   }
 
   private void assertIsWithheld() {

@@ -2,11 +2,14 @@ package dev.keelson.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TxId;
+import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Owner;
 import dev.keelson.server.wire.Topology;
@@ -31,6 +34,31 @@ class LedgerTest {
     assertThat(clients.outcome(new TxId(5, 0, 3))).isNull();
     assertThat(clients.outcome(new TxId(5, 3, 1))).isEqualTo(new Reply.Fenced());
     assertThat(clients.outcome(new TxId(6, 0, 1))).isEqualTo(new Reply.Unknown());
+  }
+
+  @Test
+  void anUpgradeGivesClaimsTheirGroupsAndEndsThoseOfWithdrawnOnes() {
+    ledger.apply(new Command.Upgrade(FormatVersion.V0_7.folderFormat()));
+    var yard = new Areas.Grant("yard", Areas.Right.WRITE);
+    var ferry = new Areas.Area("ferry", List.of(new Areas.Shard(1, 0)), List.of(yard));
+    ledger.apply(new Command.SetAreas(new Areas(List.of(ferry))));
+    ledger.apply(new Command.Register(1, "bob", "yard", ""));
+    ledger.apply(new Command.Register(2, "carl", "dock", ""));
+    ledger.apply(new Command.Register(3, "ann", "yard", ""));
+    ledger.apply(new Command.Register(4, "ann"));
+    long id = Ids.firstOf(1) + 1000;
+    for (String name : List.of("bob", "carl", "ann")) {
+      long number = ledger.claims().nextNumber();
+      ledger.apply(
+          new Command.TakeClaim(
+              new Claim(number, name, "job", Long.MAX_VALUE, ObjectSet.of(id++), null)));
+    }
+
+    ledger.apply(new Command.Upgrade(FormatVersion.V0_8.folderFormat()));
+
+    assertThat(ledger.claims().after(0, null))
+        .extracting(Claim::owner)
+        .containsExactly(new Owner("bob", "yard"), new Owner("ann", ""));
   }
 
   @Test

@@ -258,7 +258,7 @@ final class Retirement {
     }
     Set<String> names = new LinkedHashSet<>(rivals.revoked());
     names.addAll(rehearsal.refusedNames(successor.identity()));
-    // Each node hears from the original by itself, and forgets when it restarts.
+    // Each node hears from the original by itself.
     successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
     NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
     for (String address : rivals.bestInformed()) {
@@ -272,7 +272,7 @@ final class Retirement {
         .forEach(node -> rehearsal.revoke(Credentials.Subject.ofNode(node).name()));
   }
 
-  /** A promotion must not wait for a node that is down, which has forgotten these anyway. */
+  /** A promotion must not wait for a node that is down. */
   private List<String> refusedAt(String address, AdminClient admin) {
     try {
       return admin.refusedNames(address, successor.identity());
