@@ -6,8 +6,10 @@
 
 **Cause.** A journal that the group could not read was taken for none.
 
-**Fix.** The group sees the journal's root. A load writes only its own objects and tables' nodes, so while one is unfinished, a commit that changed no older object is refused. A mark on each step would be exact, but would miss the steps that 0.7.0 made.
+**Fix.** Each step's record in the log says that it is one, and a group's undo and revert refuse it. The firm's go by the journal, so no writer can use the mark against them.
 
-**Cost.** A group cannot undo its own commit of that time either, if it only created objects. The firm can.
+**What failed.** The first fix went by the journal's root, and refused any commit of that time that changed no older object. It refused some of the group's own, and stopped working once such roots were hidden from groups.
+
+**Cost.** A few bytes for each step. Steps that 0.7.0 made, or that were made before the upgrade was finished, have no mark.
 
 **Test.** `AreasTest.groupCannotUndoAStepOfACopy`.

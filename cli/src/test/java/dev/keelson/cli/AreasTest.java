@@ -194,7 +194,7 @@ class AreasTest extends RestoreFixture {
 
     for (long step = newest; step > before; step--) {
       long number = step;
-      assertThatThrownBy(() -> yard.history().undo(number))
+      assertThatThrownBy(() -> yard.history().undo(number), "%s", firm.history().commit(number))
           .isInstanceOfAny(UndoRefusedException.class, AccessDeniedException.class);
     }
     assertThat(firm.history().newest()).isEqualTo(newest);

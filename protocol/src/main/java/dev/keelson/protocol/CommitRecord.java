@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param millis when it was made, since 1970, or {@link #UNDATED}
  * @param message empty if it had none
  * @param edits the names of the edits that it saved
- * @param undoes null if it has no message, or if its client or the cluster was older than 0.8.0
+ * @param undoes null if it has nothing to say and no message, or if its client or the cluster was
+ *     older than 0.8.0
  */
 @OpenEnded
 public record CommitRecord(

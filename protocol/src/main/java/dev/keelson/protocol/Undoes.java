@@ -19,7 +19,9 @@ public record Undoes(Kind kind, long[] commits) {
     /** What the parts before it have left. */
     LAST_PART,
     /** Any number of commits, but not the fields that others have written since. */
-    REVERT
+    REVERT,
+    /** Nothing, and it is a step of an import or a copy, which cannot be undone by itself. */
+    LOAD_STEP
   }
 
   public static Undoes of(Kind kind, long... commits) {

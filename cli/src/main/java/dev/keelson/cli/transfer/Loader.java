@@ -6,6 +6,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.table.IndexBuilder;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
@@ -186,6 +187,7 @@ final class Loader {
     connection.write(
         tx -> {
           journal.checkToken(tx);
+          Tx.markAsLoadStep(tx);
           Writer.load(tx, writes);
         });
     return writes.isEmpty() ? 0 : writes.getFirst().id();

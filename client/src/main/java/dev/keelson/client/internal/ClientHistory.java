@@ -5,6 +5,7 @@ import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.undo.Undo;
@@ -19,6 +20,7 @@ import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.Undoes;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -179,7 +181,7 @@ final class ClientHistory implements History {
     return IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
   }
 
-  static Map<String, Long> rootsAt(PastReads reads, long commit) {
+  private static Map<String, Long> rootsAt(PastReads reads, long commit) {
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(
         commit, rootBuckets(), (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
@@ -194,8 +196,11 @@ final class ClientHistory implements History {
       throw new AccessDeniedException(
           "Commit %d changed objects outside the areas of the group %s"
               .formatted(commit, rights.group()));
+    } else if (rights.isRestricted()
+        && record.undoes() instanceof Undoes undoes
+        && undoes.kind() == Undoes.Kind.LOAD_STEP) {
+      throw new UndoRefusedException(commit, "It is a step of an import or a copy", List.of());
     }
-    HiddenLoads.checkIsNoStep(reads, commit, changedBy(record));
     return record;
   }
 

@@ -136,7 +136,7 @@ final class LoggedWrites {
       speculative.log(new Command.Writes(unstaged, kept));
     }
     speculative.log(commit);
-    if (!message.isEmpty() || !edits.isEmpty()) {
+    if (!message.isEmpty() || !edits.isEmpty() || undoes != null) {
       speculative.log(new Command.Message(commit.stageKey(), message, edits, undoes));
     }
     return kept;

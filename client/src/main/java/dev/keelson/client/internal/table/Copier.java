@@ -18,6 +18,7 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.table.CopyJournal.State;
 import dev.keelson.client.internal.txn.AreaChoice;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
@@ -354,6 +355,7 @@ public final class Copier {
     job.write(
         tx -> {
           checkIsLoading(tx);
+          Tx.markAsLoadStep(tx);
           Upkeep.bypass(tx);
           body.accept(tx);
         });

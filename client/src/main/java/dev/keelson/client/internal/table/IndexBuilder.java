@@ -17,6 +17,7 @@ import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import dev.keelson.client.internal.table.Upkeep.Added;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,6 +165,7 @@ public final class IndexBuilder {
             (id, value) -> {},
             (tx, batch) -> {
               guard.accept(tx);
+              Tx.markAsLoadStep(tx);
               List<Added> references =
                   batch.stream()
                       .filter(entry -> entry.target() != 0)
@@ -191,6 +193,7 @@ public final class IndexBuilder {
                 job.update(
                     tx -> {
                       guard.accept(tx);
+                      Tx.markAsLoadStep(tx);
                       return attach(tx, table);
                     }));
       }

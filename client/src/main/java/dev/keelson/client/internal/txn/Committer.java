@@ -13,6 +13,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Version;
 import java.util.List;
 import java.util.OptionalLong;
@@ -133,7 +134,7 @@ public final class Committer {
               tx.deferred.toRequest(),
               tx.writes.wholes(tx.cache.format),
               tx.editNames,
-              tx.message.isEmpty() ? null : tx.undoes,
+              tx.message.isEmpty() && tx.undoes.kind() == Undoes.Kind.NOTHING ? null : tx.undoes,
               tx.needsUndoes);
       announce(tx, incarnation, id);
       Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);

@@ -417,6 +417,11 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     needsUndoes = !textSuffices;
   }
 
+  /** Tells a group, from which the journals of imports and copies are hidden, not to undo it. */
+  public static void markAsLoadStep(Transaction tx) {
+    ((Tx) tx).undoes = Undoes.of(Undoes.Kind.LOAD_STEP);
+  }
+
   @Override
   public boolean isDoomed() {
     long outer = viewLock.acquire();

@@ -68,7 +68,7 @@ public final class UndoLog {
   /** Whether a commit says that it is an undo or a part of one. */
   public static boolean callsItselfUndo(CommitRecord record) {
     Kind kind = undoesIn(record).kind();
-    return kind != Kind.NOTHING && kind != Kind.REVERT;
+    return kind == Kind.UNDO || kind == Kind.PART || kind == Kind.LAST_PART;
   }
 
   /** Reads on to the present, and returns that. */
@@ -231,6 +231,7 @@ public final class UndoLog {
   private static boolean isWellFormed(long commit, Undoes undoes) {
     long[] named = undoes.commits();
     return undoes.kind() != Kind.NOTHING
+        && undoes.kind() != Kind.LOAD_STEP
         && (undoes.kind() == Kind.REVERT ? named.length > 0 : named.length == 1)
         && named[0] > 0
         && named[named.length - 1] < commit
