@@ -1,0 +1,90 @@
+# Ten bugs at the limits that stay open
+
+**No fix has been tried for any of them.** None loses data or answers wrongly. Each has a row in the [known issues](../../docs/known-issues.md), and a test that is expected to fail.
+The causes come from reading the code and from the testers' controls, so no fix has confirmed them. The testers ran 0.7.0 on busy cores, and their times are rough.
+
+Each test throws an exception of its own, and only where the bug's bound is missed. A hang or a wrong answer fails it in the ordinary way.
+
+## Workstations pile onto one node after all have restarted
+
+**Found by** an independent model tester. One node of six got 161 to 300 of 300 workstations, and with 5% updates the spreading stopped. On separate machines it was 2,550 of 3,000, and calls failed.
+
+**Cause.** Every waiting client takes the first node that welcomes it, and `Openings.open` admits any number. `Affinity.onHomes` then refers only sessions without a write for 60 s, and `RecentWrites.homeAwayFrom` needs eight commits.
+A workstation that has written one to seven times is moved by neither.
+
+**Test.** `PiledWorkstationsTest` lets one node answer first. A minute later it still has all 100 workstations.
+
+## A small edit of a large object starves beside a hot object
+
+**Found by** an independent model tester, in a recorded run. An update of one byte of a 2 MB mesh and of the deck plan ran 54 to 90 times, and failed after 30 s.
+
+**Cause.** Every attempt begins with a delta. A gateway that lacks the base loads at most 1 MiB of it, so it asks for the whole value. That refusal ends the reservation, in `Gateway.commit` and `Committer.offer`.
+The whole upload then travels unreserved and loses, and the client does not remember the refusal.
+
+**Test.** `FewAttemptsTest.aSmallEditOfALargeObjectBesideAHotOneTakesAFewAttempts` gives up at the 24th attempt. Its control replaces every byte, and passes.
+
+## A quick update races up to 32 times, where the audit allows 8 attempts
+
+**Found by** the [audits of 0.7.0](../measurements/the-record-of-the-final-code.md), most of which fail their rule of a few attempts.
+
+**Cause.** [Quick updates race](../decisions/quick-updates-race.md): one that loses on ever new objects reserves nothing until `Reserver.RACE_LOSSES` or half a second. The manual says so, and the audit's `Outcomes.A_FEW` is 8. Both stand unchanged.
+
+**Test.** `FewAttemptsTest.aQuickUpdateThatLosesOnEverNewObjectsTakesAFewAttempts` forces each loss, and counts 33 attempts.
+
+## The leadership goes to an unfit node
+
+**Found by** an independent model tester. A leader that lacked CPU passed over a sound follower, for one that had been named slow 5 s before, or that did not count in its shards yet.
+
+**Cause.** `Leader.successor` looks only at the sequencer's log and the present outliers, and `Judge.review` clears a node after 3 s. Nothing asks whether its shards count.
+
+**Tests.** The two of `FitSuccessorTest`. Each makes either follower the unfit one, on up to eight seeds.
+
+## Many loaders of one table are refused
+
+**Found by** an independent model tester. Of 232 loaders' calls, over a hundred threw `OverloadedException`. With a table for each, none did.
+
+**Cause.** `IndexSpec.stripes` gives a table's list of members one tree, where a key index gets 131. In a new table all batches write its root and its few branches, so each takes its turn alone.
+
+**Test.** `ManyLoadersTest`, in which about 47 of 64 loaders are refused, and none in its control. Computing takes no time in the simulation, so a round trip of 240 ms stands in for the tester's busy cores.
+With 96 loaders that are near, all committed.
+
+## `addIndex` writes with the square of the table's size
+
+**Found by** an independent model tester. In a heap of 256 MB, eight times the members took 40 times the writes.
+
+**Cause.** `IndexBuilder` sorts only `BYTES_A_ROUND` at a time, a twentieth of the heap and at most 600 MB, and each `flush` rewrites nearly every leaf so far.
+
+**Test.** `IndexBuildWritesTest` runs a program with a heap of 64 MB, and allows two writes of each node. With 40,000 members it counted 4.5, and 1.2 in a heap of 1 GB. It keeps 30,000, to be quicker.
+
+## A large value in a full cache is decoded at every read
+
+**Found by** an independent model tester, with a catalogue of 170,000 entries in a cache of 64 MB.
+
+**Cause.** Once a page has had to go, `Eviction.dropDecoded` drops decoded values before any page, down to a 32nd of the cache. A larger value is dropped as soon as it is kept, however often it is read.
+
+**Test.** `CacheCostsTest.aHotValueStaysDecodedInAFullCache` counts 200 decodes in 200 reads. Its control has room, and passes.
+
+## Commits of new objects slow down with a cache file
+
+**Found by** an independent model tester. A program that made and deleted 2,000 objects in each of 600 commits did not finish in two minutes.
+
+**Cause,** or one of them. Each commit waits for a save. If it touches `TouchedPages.MOST_PAGES`, that save is not incremental, and lists every cached page, also those whose objects are all deleted. The tester's program was not profiled.
+
+**Test.** `CacheCostsTest.equalCommitsWriteAboutAsMuchToTheCacheFile` counts bytes: the 60th commit writes nearly four times as many as the third.
+
+## A snapshot fetches changed objects many times over
+
+**Found by** an independent model tester, in a recorded run. One `getMany` received 5,325 bytes for each object of 60, in a cache of 900 kB.
+
+**Cause.** Versions that are no longer heads go to `OldCopies`, which has an eighth of the cache. `Hint.fetchAgain` fetches up to 2 MiB at each miss and counts on the view to hold it, but `HeldPages` holds no old copies. So the batch evicts itself.
+
+**Test.** `CacheCostsTest.aSnapshotFetchesChangedObjectsOnceIntoASmallCache` counts over 13,000 bytes for each. Its control has a large cache, and passes.
+The first draft passed with a still smaller cache, probably because the new versions did not fit. So the test tries three sizes.
+
+## The commit time and the conflicts hide contention
+
+**Found by** an independent model tester, with 32 workstations that drew numbers from one counter.
+
+**Cause.** They queue for a reservation before they commit. The commit time runs from the commit's arrival, and an update that has had its turn does not conflict. The wait shows only in the figures for reservations.
+
+**Test.** `VisibleContentionTest`: a write takes about 90 ms on the simulation's clock, and the nodes count 1.2 ms and no conflict.
