@@ -4,18 +4,26 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Claim;
+import dev.keelson.client.Database;
 import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,5 +130,52 @@ class UnfinishedSiteChangeTest {
     ahead.replaceDisk(new Disk());
     ahead.start();
     assertThat(scene.connect(behind.getFirst()).read(counter)).isEqualTo(7);
+  }
+
+  @Test
+  void aTakeOverThatFinishesASwitchOverLosesNoClaim() {
+    long[] objects = ann.create(200);
+    List<Long> claimed = new ArrayList<>();
+    boolean[] hasSwapped = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            hasSwapped[0] |= message instanceof PeerMessage.Append append && swapsSites(append);
+            return true;
+          }
+        });
+    var _ =
+        ann.start(
+            db -> {
+              for (long id : objects) {
+                db.claim("part " + id, id);
+                claimed.add(id);
+                ann.workstation.sleep(5 * MILLIS);
+              }
+              return 0;
+            });
+    Request.Admin order = new Request.Admin.SwitchOver(sites.second().getFirst().id());
+    Probe.ask(cluster.addWorkstation(), scene.leader(), order, _ -> {});
+    scene.await("the swap", () -> hasSwapped[0]);
+    sites.cutLink(Network.Cut.STALLS);
+    world.run(SECONDS);
+    ann.workstation.crash();
+    yard.forEach(Machine::crash);
+
+    assertThat(sites.takeOver()).isInstanceOf(TakeOverPlan.Ready.class);
+
+    User bob = scene.connect(sites.main().getFirst());
+    assertThat(bob.<List<Claim>>call(Database::ownClaims).size())
+        .isGreaterThanOrEqualTo(claimed.size());
+  }
+
+  private boolean swapsSites(PeerMessage.Append append) {
+    return append.entries().stream()
+        .anyMatch(
+            entry ->
+                entry.body() instanceof LogEntry.Data(byte[] bytes)
+                    && Feed.topologiesIn(bytes)
+                        .anyMatch(one -> one.isMirror(yard.getFirst().id())));
   }
 }

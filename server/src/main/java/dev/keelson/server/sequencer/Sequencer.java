@@ -370,6 +370,8 @@ final class Sequencer {
         && checkAllowed(forward) instanceof Refused refusal) {
       speculative.open();
       return refusal;
+    } else if (placer.switchOver().objection(from, forward.request()) instanceof Refused later) {
+      return later;
     } else if (!(forward.request() instanceof Request.Reserve)) {
       speculative.openNow();
       numberDeferredBefore(forward.request());

@@ -1,8 +1,10 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.MirrorLimits;
 import dev.keelson.server.wire.PeerMessage.Cut;
@@ -45,6 +47,23 @@ final class SwitchOver {
   /** Why no commit may be decided just now, or null. */
   @Nullable Refused objection() {
     return isHolding() ? HOLDING : null;
+  }
+
+  /**
+   * The same for a request that a node has forwarded. The old site's gateways are turned away after
+   * the swap too, since they could acknowledge what the new site never hears of.
+   */
+  @Nullable Refused objection(int from, Request request) {
+    boolean lasts =
+        switch (request) {
+          case Request.Admin.SwitchOver _ -> false;
+          case Request.Admin.Change _, Request.KeepBaseline _, Request.DropBaseline _ -> true;
+          case Request.Claims(ClaimCall call) ->
+              call instanceof ClaimCall.Change || call instanceof ClaimCall.Break;
+          case Request.Ticketed ticketed -> objection(from, ticketed.change()) != null;
+          default -> false;
+        };
+    return lasts && (isHolding() || ledger.topology().isMirror(from)) ? HOLDING : null;
   }
 
   /** It is asked again until the node is at the main site. */
