@@ -118,6 +118,32 @@ class SharedTransactionTest {
   }
 
   @Test
+  void aModifyDoesNotReplaceWhatItsTransactionWroteMeanwhile() {
+    Ref<Part> ref = refs.getFirst();
+    try (var tx = db.begin()) {
+      List<Runnable> writes =
+          List.of(
+              () -> tx.overwrite(ref, new Part(1)),
+              () -> CompletableFuture.runAsync(() -> tx.put(ref, new Part(2))).join(),
+              () -> tx.put(ref, new Part(2), new Part(3)),
+              () -> tx.modify(ref, part -> new Part(part.number() + 1)));
+      for (Runnable meanwhile : writes) {
+        assertThatThrownBy(
+                () ->
+                    tx.modify(
+                        ref,
+                        part -> {
+                          meanwhile.run();
+                          return part;
+                        }))
+            .isInstanceOf(IllegalStateException.class)
+            .hasMessageContaining("while a modify");
+      }
+      assertThat(tx.modify(ref, same -> same)).isEqualTo(new Part(4));
+    }
+  }
+
+  @Test
   void aWriteInsideABodyIsRefusedAndCommitsNothing() {
     Ref<Part> ref = refs.getFirst();
     assertThatThrownBy(
