@@ -8,8 +8,10 @@
 
 **Fix.** Groups' locks and claims are counted apart from all others, with the same limits. One group may lock 500,000 pages, so it cannot make another a small holder.
 
+The same tester blocked the firm by one claim. A session file of a client `withArea` kept its seals in that area, under ids in a row, so the group claimed the next, and no edit of any ship could be saved. The firm's seals lie outside all areas (`SealChoice`). So a group is not shown the labels of such a save, as for the firm's other clients.
+
 **A wrong first idea.** Refusing locks on pages that were never handed out does not help, since a group can have any number handed out.
 
 **Cost.** At worst the ledger holds twice as many locks and claims. A group's members share 500,000 pages, where each name had 1,200,000. The bound on clients that hold locks, 131,072, is still shared.
 
-**Test.** `AreaGuardsTest.groupsLocksTakeNoneOfTheOthersRoom`, which failed without the fix.
+**Test.** `AreaGuardsTest.groupsLocksTakeNoneOfTheOthersRoom` and `AreasTest.firmsSaveOfAnotherShipChangesNothingThatAGroupCouldClaim`, which failed without the fix.

@@ -283,6 +283,19 @@ class AreasTest extends RestoreFixture {
   }
 
   @Test
+  void firmsSaveOfAnotherShipChangesNothingThatAGroupCouldClaim() {
+    Keelson tool = open(cluster.options().withArea("ferry"));
+    try (ObjectEditingSession session = tool.edit(scratch.resolve("edits"))) {
+      session.write("rename", tx -> tx.modify(tx.root(FRIGATE), ship -> renamed(ship, "new")));
+
+      var seen = connect(bob).history().commit(session.save());
+
+      assertThat(seen.written()).isEmpty();
+      assertThat(seen.deleted()).isEmpty();
+    }
+  }
+
+  @Test
   void openViewsLoseAWithdrawnArea() {
     Keelson yard = open(bob);
     Ref<Ship> ferry = yard.read(view -> view.root(FERRY));

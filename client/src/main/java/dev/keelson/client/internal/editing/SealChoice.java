@@ -84,12 +84,15 @@ final class SealChoice {
     String area = shared.ownArea(cache);
     if (!ownsPages
         || end - page < SparePages.PAGES / 2
-        || !AreaChoice.liesIn(rights(), Ids.of(page, 0), area)
+        || !AreaChoice.liesIn(rights(), Ids.of(page, 0), homeArea())
         || sparePages.needsRefill(cache, area)) {
-      Reply.Allocated pages = shared.allocate(cache, 2 * SparePages.PAGES, area);
+      Reply.Allocated pages = shared.allocate(cache, 2 * SparePages.PAGES, homeArea());
+      Reply.Allocated spare =
+          area.equals(homeArea()) ? pages : shared.allocate(cache, 2 * SparePages.PAGES, area);
       page = pages.firstPage();
       end = page + pages.pages() / 2;
-      sparePages.refill(cache, area, end, page + pages.pages());
+      sparePages.refill(
+          cache, area, spare.firstPage() + spare.pages() / 2, spare.firstPage() + spare.pages());
       if (!ownsPages) {
         state.spareIds.clear(); // Its pages are an earlier run's.
       }
@@ -108,7 +111,12 @@ final class SealChoice {
         .filter(id -> rights.isRestricted() && rights.mayWrite(Ids.page(id)))
         .mapToObj(id -> rights.areaOf(Ids.shard(id)))
         .findFirst()
-        .orElseGet(() -> shared.ownArea(state.log.cache));
+        .orElseGet(this::homeArea);
+  }
+
+  /** Where no group can claim their ids, unless the client is itself a group's. */
+  private String homeArea() {
+    return rights().isRestricted() ? shared.ownArea(state.log.cache) : Rights.NO_AREA;
   }
 
   /** For a new edit that changes these objects. */
@@ -178,7 +186,8 @@ final class SealChoice {
     Cache cache = state.log.cache;
     long taken = 0;
     if (page == end || !suits(Ids.of(page, 0), area)) {
-      taken = isOnline ? shared.takeEmptyPage(cache, area) : sparePages.take(cache, area);
+      String stocked = rights().isRestricted() ? area : shared.ownArea(cache);
+      taken = isOnline ? shared.takeEmptyPage(cache, area) : sparePages.take(cache, stocked);
       taken = taken != 0 ? taken : shared.pollEmptyPage(cache, area);
     }
     if (taken == 0 && page == end) {
