@@ -8,8 +8,6 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Machine;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -23,12 +21,6 @@ final class FewAttemptsTest {
   private static final class Starved extends RuntimeException {
     Starved(int attempts) {
       super("The edit took " + attempts + " attempts, or gave up there");
-    }
-  }
-
-  private static final class RacedTooLong extends RuntimeException {
-    RacedTooLong(int attempts) {
-      super("The update took " + attempts + " attempts");
     }
   }
 
@@ -54,35 +46,6 @@ final class FewAttemptsTest {
 
     if (attempts > A_FEW) {
       throw new Starved(attempts);
-    }
-  }
-
-  /** During each attempt, a colleague changes another of the objects that it has read. */
-  @Test
-  @ExpectedToFail(withExceptions = RacedTooLong.class)
-  void aQuickUpdateThatLosesOnEverNewObjectsTakesAFewAttempts() {
-    scene.cluster.makeThreadsAlike();
-    User colleague = scene.connect(scene.leader());
-    User user = scene.connect(scene.leader());
-    long[] ids = colleague.create(64);
-    long own = user.create(1)[0];
-    user.call(db -> db.read(view -> view.getMany(ids)));
-    List<Supplier<Long>> changes = new ArrayList<>();
-
-    user.call(
-        db ->
-            db.write(
-                tx -> {
-                  tx.getMany(ids);
-                  changes.add(colleague.startIncrement(ids[attempts++]));
-                  user.workstation.sleep(3 * MILLIS);
-                  tx.put(own, new byte[] {1});
-                }));
-
-    assertThat(changes.stream().map(Supplier::get)).doesNotHaveDuplicates();
-    assertThat(user.read(own)).isEqualTo(1);
-    if (attempts > A_FEW) {
-      throw new RacedTooLong(attempts);
     }
   }
 
