@@ -1,8 +1,11 @@
 package dev.keelson.cli.commands;
 
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.protocol.FileFacts;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,9 +26,20 @@ public final class FolderOption {
     if (folder != null) {
       return new ClusterFolder(folder);
     }
-    boolean local =
-        !FileFacts.unchecked(() -> FileFacts.exists(DEFAULT))
-            && LocalCluster.exists(LocalCluster.defaultFolder());
+    boolean local = !isThere(DEFAULT) && LocalCluster.exists(LocalCluster.defaultFolder());
     return new ClusterFolder(local ? LocalCluster.defaultFolder() : DEFAULT);
+  }
+
+  /** A folder that cannot be looked for may list revoked names, so no command goes on without. */
+  static boolean isThere(Path usual) {
+    try {
+      return FileFacts.exists(usual);
+    } catch (IOException e) {
+      throw new CommandException(
+          "Cannot tell whether there is a cluster folder at %s (%s). Run the command in another directory, or give --folder."
+              .formatted(
+                  usual.toAbsolutePath(),
+                  e instanceof AccessDeniedException ? "permission denied" : e.getMessage()));
+    }
   }
 }

@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks written by hand. Commit n sets one object on each of two shards to n. */
 class SalvageTest {
@@ -107,6 +108,16 @@ class SalvageTest {
             ++next.index, List.of(new LogEntry(++next.term, new LogEntry.Marker()))));
     assertThat(contents(salvage(deposed, next.electsLeader())))
         .isEqualTo(Map.of(id(0), 3, id(1), 3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A checkpoint forgets the terms of which only the election was committed",
+      withExceptions = Salvage.Impossible.class)
+  void leavesOutThatTermAfterACheckpointToo() throws Exception {
+    Disk deposed = new Disk(0, 2).logs(3).electsLeader().logs(40);
+    Disk next = new Disk(1, 3).checkpointedInTerm(4);
+    assertThat(contents(salvage(deposed, next))).isEqualTo(Map.of(id(0), 3, id(1), 3));
   }
 
   @Test
@@ -256,6 +267,7 @@ class SalvageTest {
     private int readableFrom;
     private long index;
     private long term = 2;
+    private long checkpointTerm = term;
 
     Disk(int shard, int checkpoint) {
       this.shard = shard;
@@ -292,6 +304,14 @@ class SalvageTest {
               new TxId(1, 0, value), value, 0, new long[] {id(0), id(1)}, new long[0]));
     }
 
+    /** Its checkpoint ends with that term's election, after those of the terms between. */
+    Disk checkpointedInTerm(long later) {
+      index += later - term;
+      term = later;
+      checkpointTerm = later;
+      return this;
+    }
+
     Disk electsLeader() {
       term++;
       return append(new Command.Epoch(EPOCH + term));
@@ -316,7 +336,7 @@ class SalvageTest {
       byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
       NodeImage image =
           new NodeImage(
-              new LogSnapshot(10L + checkpoint, 2, VOTERS, feed),
+              new LogSnapshot(10L + checkpoint + checkpointTerm - 2, checkpointTerm, VOTERS, feed),
               new ShardsImage(
                   List.of(new ReplicaImage(shard, checkpoint, wholeThrough, readableFrom)),
                   List.of()));
