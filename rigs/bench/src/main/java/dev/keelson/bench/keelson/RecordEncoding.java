@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** Heads and parts as records that refer to one another. */
 sealed class RecordEncoding implements Encoding permits ToolEncoding {
-  private record Assembly(Blob header, List<Ref<Assembly>> neighbours, List<Ref<Part>> parts) {}
+  record Assembly(Blob header, List<Ref<Assembly>> neighbours, List<Ref<Part>> parts) {}
 
   private record Part(Blob data) {}
 
@@ -91,7 +91,7 @@ sealed class RecordEncoding implements Encoding permits ToolEncoding {
         .id();
   }
 
-  private static Assembly toRecord(Head head) {
+  static Assembly toRecord(Head head) {
     return new Assembly(
         Blob.of(head.header),
         refs(Assembly.class, head.neighbours, head.neighbours.length),

@@ -93,6 +93,12 @@ final class ToolEncoding extends RecordEncoding {
     return part == null ? -1 : copy(part.data(), into);
   }
 
+  /** The loader has not read the head, which an edit's plain put would need. */
+  @Override
+  public void writeHead(long id, Head head) {
+    tx().overwrite(Ref.of(Assembly.class, id), toRecord(head));
+  }
+
   @Override
   public void writePart(long id, byte[] value) {
     Member old = view.get(part(id));
