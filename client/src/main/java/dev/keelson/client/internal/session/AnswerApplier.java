@@ -162,10 +162,11 @@ final class AnswerApplier {
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
 
+    boolean fits = isOwn && !cache.mayBeOfOtherGroup(welcome.scope().rights());
     if (cache.identity() != 0
-        && (missedTakeOver || hasLostCommits || !(isOwn && welcome.trusted()))) {
+        && (missedTakeOver || hasLostCommits || !(fits && welcome.trusted()))) {
       cache =
-          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
+          cache.replace(!fits ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }
     cache.setRights(welcome.scope().rights());
     if (cache.identity() == 0) {
