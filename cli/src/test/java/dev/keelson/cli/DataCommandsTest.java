@@ -179,6 +179,8 @@ class DataCommandsTest {
             "2 août",
             "5 de mayo de 2026",
             "2026年3月1日",
+            "fuel-1",
+            "2 inch",
             "5 kr",
             "R$ 5",
             "CHF 5",

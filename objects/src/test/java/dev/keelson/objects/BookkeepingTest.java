@@ -257,6 +257,8 @@ class BookkeepingTest {
   }
 
   private void assertIsGuarded(long id) {
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.put(id, new byte[1])))
+        .hasMessageContaining("only Keelson writes");
     List<Consumer<Transaction>> ways =
         List.of(
             tx -> tx.modify(id, _ -> new byte[1]),

@@ -60,7 +60,13 @@ class MergeBaseTest {
     bob.write(tx -> tx.put(pipe, new Pipe(50, 2)));
     session.write(
         "widen",
-        tx -> tx.overwrite(pipe, new Pipe(80, (bodyReads ? tx.get(pipe) : shown).length())));
+        tx -> {
+          if (bodyReads) {
+            tx.put(pipe, new Pipe(80, tx.get(pipe).length()));
+          } else {
+            tx.overwrite(pipe, new Pipe(80, shown.length()));
+          }
+        });
     bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
     if (isReopened) {
       session.close();
@@ -286,8 +292,10 @@ class MergeBaseTest {
           }
           if (source == Source.MODIFY || source == Source.MODIFY_AFTER_A_REDRAW) {
             tx.modify(ref, change);
+          } else if (source == Source.BODY || source == Source.DISPLAY_AFTER_A_CHECK) {
+            tx.put(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
           } else {
-            tx.overwrite(ref, change.apply(source == Source.BODY ? tx.get(ref) : shown));
+            tx.overwrite(ref, change.apply(shown));
           }
         });
     bob.write(tx -> tx.put(ref, versions.getLast()));

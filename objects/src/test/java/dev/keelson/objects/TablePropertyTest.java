@@ -200,8 +200,11 @@ class TablePropertyTest {
       }
       Ref<Part> ref = all.get(random.nextInt(all.size()));
       pending.put(ref, value);
-      tx.get(ref); // An edit's plain put needs that.
-      switch (random.nextInt(6)) {
+      int way = random.nextInt(6);
+      if (way == 0 || way == 3) {
+        tx.allowPlainPut(ref); // So that edits replace unread members too.
+      }
+      switch (way) {
         case 0 -> tx.put(ref, value);
         case 1 -> tx.overwrite(ref, value);
         case 2 -> tx.forcePut(ref, value);

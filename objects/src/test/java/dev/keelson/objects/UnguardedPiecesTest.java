@@ -63,6 +63,8 @@ class UnguardedPiecesTest {
 
   @Test
   void anUnreadPieceCannotBeReplaced() {
+    assertThatThrownBy(() -> database.connect().write(tx -> tx.put(piece, new byte[1])))
+        .hasMessageContaining("only Keelson writes");
     for (Consumer<Transaction> body :
         List.<Consumer<Transaction>>of(
             tx -> tx.modify(piece, _ -> new byte[1]), tx -> tx.overwrite(piece, new byte[1]))) {

@@ -59,6 +59,13 @@ final class History {
     return one.source.clock() == other.source.clock() ? 0 : skewMicros;
   }
 
+  @Nullable Run finalAudit() {
+    return runs.stream()
+        .filter(run -> run.result == Result.AUDITED)
+        .max(Comparator.comparingLong(run -> run.from))
+        .orElse(null);
+  }
+
   /** Events other than runs. Of their endings, only errors and doubts are kept here. */
   <T extends Event> List<Recorded<T>> recorded(Class<T> type) {
     return others.stream()

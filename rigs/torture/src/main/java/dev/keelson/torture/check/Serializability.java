@@ -66,6 +66,14 @@ final class Serializability {
     if (machines.size() > 1) {
       addTimeline(history.runs, history.skewMicros);
     }
+    // A deferred commit is certain, so the final audit sees it even if its client never learns so.
+    if (history.finalAudit() instanceof Run audit) {
+      for (Run run : history.runs) {
+        if (run.endedBeforeNumbers() && run.to < audit.from - history.skewBetween(run, audit)) {
+          graph.addEdge(run.index, audit.index);
+        }
+      }
+    }
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.keelson.torture.check;
 
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Change;
-import dev.keelson.torture.history.Event.Result;
 import dev.keelson.torture.history.HistoryFile;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -166,11 +165,7 @@ final class VersionOrder {
   }
 
   private void findLostCommits() {
-    Run audit =
-        history.runs.stream()
-            .filter(run -> run.result == Result.AUDITED)
-            .max(Comparator.comparingLong(run -> run.from))
-            .orElse(null);
+    Run audit = history.finalAudit();
     if (audit == null) {
       findings.add(Anomaly.INCIDENT, () -> "no final audit is on record");
       return;

@@ -280,6 +280,51 @@ class CheckerTest {
     assertThat(audit(3, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITTED", "THREW", "OBSERVED"})
+  void aDeferredValueBindsOthersAtOnceIfItsReaderWasNotDiscarded(Result result) {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(3).readsDeferred(X, 2).ends(result, 20, 30);
+    new Tx(4).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(2, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
+  @Test
+  void aDeferredCommitMayRestOnAnother() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 5, 50);
+    new Tx(3).readsDeferred(X, 2).writes(X, Change.APPEND).ends(COMMITTED, 10, 50);
+    new Tx(4).readsDeferred(X, 3).ends(ABORTED, 20, 30);
+    new Tx(5).reads(X, SETUP).ends(COMMITTED, 40, 45);
+    assertThat(audit(3, SETUP).anomalies()).isEmpty();
+  }
+
+  @Test
+  void findsHalfOfADeferredCommit() {
+    new Tx(2).appends(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 50);
+    new Tx(3).readsDeferred(X, 2).reads(Y, SETUP).ends(ABORTED, 20, 30);
+    assertThat(audit(2, 2).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
+  }
+
+  @Test
+  void findsADeferredValueThatNeverCommitted() {
+    new Tx(2).appends(X, SETUP).ends(ABORTED, 10, 50);
+    new Tx(3).readsDeferred(X, 2).ends(ABORTED, 20, 30);
+    assertThat(audit(SETUP, SETUP).anomalies()).containsOnlyKeys(Anomaly.ABORTED_READ);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsADeferredValueThatVanishedWithItsClient(boolean isInDoubt) {
+    Tx writer = new Tx(2).appends(X, SETUP);
+    if (isInDoubt) {
+      writer.ends(IN_DOUBT, 10, 50);
+    } else {
+      writer.dies();
+    }
+    new Tx(3).readsDeferred(X, 2).ends(ABORTED, 20, 30);
+    assertThat(audit(SETUP, SETUP).anomalies()).containsOnlyKeys(Anomaly.STALE_READ);
+  }
+
   @Test
   void whatAnOfflineViewSawBindsOthersAtOnce() {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 50);
