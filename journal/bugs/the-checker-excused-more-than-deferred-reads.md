@@ -14,6 +14,3 @@ The reviewer's shorter form went by "has no number". That would also have excuse
 The three older cases of reads from the future now run both with and without the mark.
 
 **Cost.** One accessor on the client's internal `UpdateAttempt`. The checker believes the client's word that a value was deferred. A recording of format 8 has no marks, so it may raise the old false alarm.
-
-**A hole in that fix.** [An independent model reviewer](../measurements/independent-review-of-the-changed-tests-of-0-8.md) planted a deferred value whose client died or stayed in doubt, and which nobody ever saw again. It passed, since only the writer's own end bound anybody.
-The discarded attempt therefore precedes the final audit, which must see all that it saw. The test is `findsADeferredValueThatVanishedWithItsClient`.

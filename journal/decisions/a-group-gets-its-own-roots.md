@@ -15,8 +15,6 @@ A root's name often names a ship or a customer. Hiding it in the library would h
 | Encrypt each entry with its area's key | No earlier client could read a root |
 | **`area grant` stores those buckets again, unchanged** | Chosen. Every cache follows by the usual rules. It is a commit of its own, so an interrupted grant must be run again, and the command must be 0.8.0's |
 
-**A cut bucket must stay with its group.** A client [empties its cache](../bugs/a-groups-cache-erased-other-ships-roots.md) when it leaves one.
-
 **A name that is not there.** A denial must not read as absence, and telling the two apart would let a group try names. So every name outside its list is denied. A program that asks whether a root exists uses `roots()`.
 
 **What remains.** A group sees that some bucket changed, and the library's four fixed roots.

@@ -204,15 +204,6 @@ public final class Cache {
     return rights != null || remembered != null;
   }
 
-  /**
-   * Whether it may have been filled for another group than this. A group's buckets of roots lack
-   * other ships' names, though they have the stored versions.
-   */
-  public boolean mayBeOfOtherGroup(Rights present) {
-    Rights earlier = knownRights();
-    return !knowsAreas() || (earlier.isRestricted() && !earlier.group().equals(present.group()));
-  }
-
   public void remember(@Nullable Rights earlier) {
     remembered = earlier;
   }

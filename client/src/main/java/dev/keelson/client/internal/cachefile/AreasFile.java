@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the areas beside the cache file, so that a run which starts offline knows the area of each
- * cached page and spare id. It also says which group the roots were cut for. With no areas and no
- * group, there is no such file.
+ * cached page and spare id. A database without areas has no such file.
  */
 final class AreasFile {
   private static final Codec<Reply.Scope> CODEC =
@@ -55,7 +54,7 @@ final class AreasFile {
 
   private void write(Rights rights) throws IOException {
     byte[] bytes = CODEC.encode(Reply.Scope.of(rights));
-    if (rights.areas().isEmpty() && !rights.isRestricted()) {
+    if (rights.areas().isEmpty()) {
       Files.deleteIfExists(path);
     } else if (!FileFacts.exists(path) || !Arrays.equals(Files.readAllBytes(path), bytes)) {
       FileClaim.createPrivate(path);

@@ -162,11 +162,10 @@ final class AnswerApplier {
     boolean hasLostCommits =
         isOwn && losses.check(cache.picture.lastOwnCommit(), welcome.takeOvers());
 
-    boolean fits = isOwn && !cache.mayBeOfOtherGroup(welcome.scope().rights());
     if (cache.identity() != 0
-        && (missedTakeOver || hasLostCommits || !(fits && welcome.trusted()))) {
+        && (missedTakeOver || hasLostCommits || !(isOwn && welcome.trusted()))) {
       cache =
-          cache.replace(!fits ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
+          cache.replace(!isOwn ? 0 : welcome.trusted() ? cache.through() : welcome.sharedThrough());
     }
     cache.setRights(welcome.scope().rights());
     if (cache.identity() == 0) {
