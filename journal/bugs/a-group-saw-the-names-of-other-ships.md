@@ -6,8 +6,10 @@
 
 **Cause.** Roots hash into 64 objects that every client reads whole. Baselines had no rule. A withdrawal cleared the cache, and views keep pages of their own.
 
-**Fix.** [The gateway cuts the buckets](../decisions/a-group-gets-its-own-roots.md). A group's list of baselines is empty, and one that it asks for by name comes without its author. Views check the present rights at each read.
+**Still open for roots.** [A gateway that cut the buckets](../decisions/a-group-gets-its-own-roots.md) lost data, and was undone.
 
-**Cost.** One more volatile read when a view locates an object; not timed. A group's `root(name)` throws `AccessDeniedException` for a name that does not exist, too. A group can still confirm a baseline's name by guessing it exactly.
+**Fix of the rest.** A group's list of baselines is empty, and one that it asks for by name comes without its author. Views check the present rights at each read.
 
-**Tests.** `AreasTest.groupIsSentNoNamesOfOtherShips`, `cachedRootsKeepUpWithGrantsAndWithChangesToLargeBuckets` and `openViewsLoseAWithdrawnArea`. Each failed without the fix.
+**Cost.** One more volatile read when a view locates an object; not timed. A group can still confirm a baseline's name by guessing it exactly.
+
+**Tests.** `AreasTest.groupListsNoBaselines` and `openViewsLoseAWithdrawnArea`. `groupIsSentNoRootsOfOtherShips` is expected to fail.

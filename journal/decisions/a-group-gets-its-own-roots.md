@@ -1,6 +1,15 @@
 # A group gets only its own roots
 
-**This holds.** It replaces "all groups may read the roots" in [areas](areas.md).
+**This was undone,** and is kept as [a diff](a-group-gets-its-own-roots.diff). All groups still read all roots, as in [areas](areas.md).
+
+An independent model tester broke it in two ways, each worse than the leak:
+
+- **Lost roots.** A cache file that a group had filled was used with a writer's credentials. The cut buckets had current versions, so that writer's `setRoot` deleted the other roots of its bucket, 11 of 500, with no error. Emptying the cache when the group changes mended that, but not for clients of 0.7.0, or for a cache file that had lost the file beside it.
+- **Missing roots.** After a grant by 0.7.0's command, or an interrupted one, a group was told that a granted root was absent or denied.
+
+Both come from one version with two values. A next try should give each area buckets of its own, in its own shards, so that nothing is cut. That is a new stored format.
+
+## The design that was undone
 
 A root's name often names a ship or a customer. Hiding it in the library would hide nothing from a program that reads the bytes, so the gateway takes the entries out of each bucket that it sends to a group (`ShownRoots`). That breaks the rule that a version has one value, in two places.
 

@@ -65,6 +65,6 @@ A revocation names a hash of the public key, so it outlasts renewals, and travel
 ## Open
 
 - Roots have no area, so a group has no design alternatives and cannot import.
-- A group's locks and claims outlasted a withdrawal, [until 0.8.0](../bugs/locks-and-claims-outlasted-a-withdrawal.md).
+- A group's locks and claims outlast a withdrawal.
 - Groups are not in the simulation's random runs.
 - The cost for unrestricted clients was not timed by itself.

@@ -47,11 +47,7 @@ public interface View {
    */
   long version(long id);
 
-  /**
-   * The object that has this name, if any.
-   *
-   * @throws AccessDeniedException for a group, unless the name is among its {@link #roots}
-   */
+  /** The object that has this name, if any. */
   OptionalLong root(String name);
 
   /** All named roots, sorted by name. */

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * What one group may do with each page, and which area each shard is in. A client that has no group
- * is not restricted. A group may read the roots that lead into its areas, and may change none.
+ * is not restricted. All groups may read the roots, and none may change them.
  */
 public final class Rights {
   /** As an area's name, this stands for the shards that are in none. */

@@ -2,7 +2,6 @@ package dev.keelson.cli.commands;
 
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Units;
-import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
@@ -14,14 +13,7 @@ public final class ObjectNames {
   private ObjectNames() {}
 
   public static long idOf(View view, String name) {
-    try {
-      return view.root(name).orElseGet(() -> parseId(name));
-    } catch (AccessDeniedException noRootOfItsOwn) {
-      if (name.matches("[0-9]+")) {
-        return parseId(name);
-      }
-      throw noRootOfItsOwn;
-    }
+    return view.root(name).orElseGet(() -> parseId(name));
   }
 
   /** An object's type, or what it is instead. */

@@ -9,7 +9,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
@@ -23,7 +22,6 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.TakeOver;
@@ -251,25 +249,6 @@ public final class AdminClient implements Admin {
 
   public void grant(String area, Areas.Grant grant) {
     call(new Request.Admin.Grant(area, grant), Reply.Done.class);
-  }
-
-  /**
-   * Stores the roots that lead into this area again, as they are. It must follow a new right to
-   * read, since the group may have cached their buckets without them.
-   */
-  public void showRootsIn(String area) {
-    Rights all = describe().scope().rights();
-    client.write(
-        tx ->
-            tx.roots()
-                .forEach(
-                    (name, id) -> {
-                      if (!ReservedRoots.contains(name) && all.areaOf(Ids.shard(id)).equals(area)) {
-                        tx.removeRoot(name);
-                        tx.setRoot(name, id);
-                        tx.setMessage("Grant a right to " + area);
-                      }
-                    }));
   }
 
   public void restoreAreas(Areas areas) {

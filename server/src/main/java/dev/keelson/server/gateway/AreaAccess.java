@@ -43,10 +43,6 @@ final class AreaAccess {
         : null;
   }
 
-  Request.Fetch within(Session session, Request.Fetch fetch) {
-    return session.link.principal().isRestricted() ? ShownRoots.withoutDifferences(fetch) : fetch;
-  }
-
   /** The scan that skips the shards which the session may not read. */
   Request.Scan within(Session session, Request.Scan scan) {
     if (!session.link.principal().isRestricted()

@@ -515,8 +515,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           sessions.answer(session, call, openings.describe(session));
       case Request.Sync sync when session.open -> admit(session, call, sync);
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
-      case Request.Fetch fetch when session.open ->
-          fetches.fetch(session, call, areas.within(session, fetch));
+      case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Pin pin when session.open -> {
         heartbeats.onPinning(session);
         forward(session, call, pin);

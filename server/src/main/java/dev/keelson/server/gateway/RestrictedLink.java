@@ -44,10 +44,7 @@ final class RestrictedLink implements ClientLink {
             && mayRead(changes.hot().stream().mapToLong(Answer.Hot::id)))) {
       link.close(); // A right has just been taken away. Leaving a change out would break I5.
     } else {
-      Answer shown = new Answer(answer.id(), answer.changes(), shown(answer.reply()));
-      // A node of an earlier release may send a difference from the whole bucket.
-      boolean hidesRoots = feed.ledger().version().includes(FormatVersion.V0_8);
-      link.send(hidesRoots ? new ShownRoots(rights()).of(shown) : shown);
+      link.send(new Answer(answer.id(), answer.changes(), shown(answer.reply())));
     }
   }
 

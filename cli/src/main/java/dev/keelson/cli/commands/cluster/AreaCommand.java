@@ -116,9 +116,6 @@ public final class AreaCommand {
         if (isNoted || withdraws) {
           note(notes, change);
         }
-        if (!lowers && right != Areas.Right.NONE && !database.rehearsal()) {
-          admin.showRootsIn(area);
-        }
         Areas.Right now = admin.describe().scope().areas().named(area).orElseThrow().rightOf(group);
         out().printf("The right of %s to %s is now: %s.%n", group, area, wordFor(now));
         if (now.compareTo(right) > 0) {

@@ -8,10 +8,12 @@ import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.view.BaseView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,18 +42,26 @@ public final class RootsCommand extends Subcommand {
   }
 
   private static List<String> table(View view) {
+    LongPredicate isReadable = id -> BaseView.mayRead(view, id);
     Map<String, Long> roots = view.roots();
     if (roots.isEmpty()) {
       return List.of("The database has no roots.");
     }
-    view.prefetch(roots.values().stream().mapToLong(Long::longValue).toArray());
+    view.prefetch(roots.values().stream().mapToLong(Long::longValue).filter(isReadable).toArray());
     int width = roots.keySet().stream().mapToInt(String::length).reduce(4, Math::max);
     String row = "%-" + width + "s  %16s  %s";
     List<String> lines = new ArrayList<>();
     lines.add(row.formatted("root", "id", "type"));
     roots.forEach(
         (name, id) ->
-            lines.add(printable(row.formatted(name, id, ObjectNames.typeOf(view.get(id))))));
+            lines.add(
+                printable(
+                    row.formatted(
+                        name,
+                        id,
+                        isReadable.test(id)
+                            ? ObjectNames.typeOf(view.get(id))
+                            : "(outside your areas)"))));
     return lines;
   }
 }

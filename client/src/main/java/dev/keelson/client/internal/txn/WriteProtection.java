@@ -1,12 +1,9 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
-import dev.keelson.protocol.Areas;
-import dev.keelson.protocol.Rights;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +36,6 @@ final class WriteProtection {
   }
 
   void checkRemoveRoot(String name) {
-    Rights rights = view.cache.rights();
-    if (rights.isRestricted()) { // The root may be hidden from it, and nothing would be sent.
-      throw new AccessDeniedException(
-          rights.denial(Roots.bucketOf(name), Areas.Right.WRITE).message());
-    }
     // An earlier release may have let the application give such a name to an object of its own.
     if (!isLifted
         && ReservedRoots.contains(name)

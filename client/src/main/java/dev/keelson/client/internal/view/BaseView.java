@@ -291,14 +291,6 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
       } else {
         id = findRoot(name);
       }
-      Rights rights = cache.rights();
-      if (rights.isRestricted()
-          && !ReservedRoots.contains(name)
-          && (id == null || !mayRead(this, id))) {
-        // It is not told which roots there are outside, so it cannot call one absent.
-        throw new AccessDeniedException(
-            "The areas of the group %s have no root %s".formatted(rights.group(), name));
-      }
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     } finally {
       viewLock.holder = outer;
@@ -309,7 +301,10 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   public final Map<String, Long> roots() {
     Map<String, Long> roots = allRoots();
     roots.keySet().removeIf(Roots::isHidden);
-    roots.values().removeIf(id -> !mayRead(this, id));
+    // A group has no use for the library's own records, which it cannot read.
+    roots
+        .entrySet()
+        .removeIf(root -> ReservedRoots.contains(root.getKey()) && !mayRead(this, root.getValue()));
     return Collections.unmodifiableMap(roots);
   }
 

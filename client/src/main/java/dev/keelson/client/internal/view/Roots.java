@@ -5,14 +5,21 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.RootBuckets;
+import dev.keelson.protocol.Output;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** Named roots, which are stored in {@link RootBuckets}. */
+/**
+ * Named roots, which hash into the 64 objects of {@link Ids#ROOT_PAGE}. Such a bucket is a format
+ * byte and then each name, in UTF-8, with its id.
+ */
 public final class Roots {
+  private static final int FORMAT = 1;
+
   /**
    * Begins a name that is too long for an application's root, and that no list of roots shows. A
    * restore keeps its progress in one, in each commit that becomes a baseline.
@@ -51,14 +58,27 @@ public final class Roots {
   }
 
   public static byte[] encode(Map<String, Long> roots) {
-    return RootBuckets.encode(roots);
+    Output out = new Output();
+    out.writeByte(FORMAT);
+    roots.forEach(
+        (name, id) -> {
+          byte[] text = name.getBytes(StandardCharsets.UTF_8);
+          out.writeBytes(text, 0, text.length);
+          out.writeVarLong(id);
+        });
+    return out.toArray();
   }
 
   private static Map<String, Long> decode(byte[] bytes) {
-    if (bytes.length > 0 && bytes[0] != RootBuckets.FORMAT) {
-      throw new KeelsonException(
-          "The roots are in format " + Byte.toUnsignedInt(bytes[0]) + ". Use a newer client.");
+    Input in = new Input(bytes, 0, bytes.length);
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw new KeelsonException("The roots are in format " + format + ". Use a newer client.");
     }
-    return Collections.unmodifiableMap(RootBuckets.decode(bytes));
+    Map<String, Long> roots = new TreeMap<>();
+    while (in.remaining() > 0) {
+      roots.put(new String(in.readBytes(), StandardCharsets.UTF_8), in.readVarLong());
+    }
+    return Collections.unmodifiableMap(roots);
   }
 }
