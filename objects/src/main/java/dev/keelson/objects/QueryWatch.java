@@ -67,6 +67,7 @@ final class QueryWatch<T> {
 
   /** Reports the whole answer, on the caller's thread. */
   Watch start() {
+    ((Attempt.Watching) database).checkMayFollow();
     turn.lock();
     try {
       report(answer(), true);

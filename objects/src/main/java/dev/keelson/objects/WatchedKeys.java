@@ -29,17 +29,31 @@ final class WatchedKeys {
     }
   }
 
-  /** Empty in an outage or once the connection is closed. No query is answered then either. */
+  /** Empty if an outage finds it uncached, or once the connection is closed. */
   private Optional<TableDefinition> definitionOf(long table) {
     Optional<TableDefinition> definition = definitions.get(table);
     if (definition == null) {
-      try {
-        definition = database.read(view -> new ObjectView(view).definitionOf(table));
-      } catch (UnavailableException | IllegalStateException cannotRead) {
-        definition = Optional.empty();
-      }
+      definition = cachedInAnOutage(table).or(() -> read(table));
       definitions.put(table, definition);
     }
     return definition;
+  }
+
+  private Optional<TableDefinition> cachedInAnOutage(long table) {
+    try {
+      return database.isOnline()
+          ? Optional.empty()
+          : new ObjectView(database.offline()).definitionOf(table);
+    } catch (UnavailableException | IllegalStateException cannotRead) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<TableDefinition> read(long table) {
+    try {
+      return database.read(view -> new ObjectView(view).definitionOf(table));
+    } catch (UnavailableException | IllegalStateException cannotRead) {
+      return Optional.empty();
+    }
   }
 }

@@ -381,6 +381,23 @@ class TableKeysTest {
     }
   }
 
+  @Test
+  void noQueryIsFollowedFromInsideABody() {
+    Table<Drawing> drawings = db.update(tx -> tx.createTable(Drawing.class));
+    Supplier<AutoCloseable> follow = () -> db.follow(drawings::all, _ -> {});
+    try (var session = db.edit()) {
+      for (Runnable call :
+          List.<Runnable>of(
+              () -> db.update(_ -> follow.get()),
+              () -> db.read(_ -> follow.get()),
+              () -> session.update("follow", _ -> follow.get()))) {
+        assertThatThrownBy(call::run)
+            .isInstanceOf(IllegalStateException.class)
+            .hasMessageContaining("follow cannot be called inside");
+      }
+    }
+  }
+
   enum Metal {
     STEEL,
     @Fallback

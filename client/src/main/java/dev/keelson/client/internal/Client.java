@@ -511,8 +511,12 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   }
 
   @Override
-  public Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged) {
+  public void checkMayFollow() {
     bodies.checkOutside("follow");
+  }
+
+  @Override
+  public Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged) {
     return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
   }
 

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public class Attempt extends OnlineView {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
+    /** Refuses inside a body, whose rerun would follow the query again. */
+    void checkMayFollow();
+
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
 
     /** A listener is about to be told what such an attempt has read. */
