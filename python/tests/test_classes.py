@@ -13,6 +13,11 @@ from uuid import UUID, uuid4
 from keelson import Document, OffsetDateTime, Ref, StoredSet, UnknownFields, WrongTypeError
 
 from .cluster import connection
+from .known_bugs import expected_to_fail
+
+
+class SetBecameListError(Exception):
+    pass
 
 
 class Positive:
@@ -157,6 +162,17 @@ class ClassTest(unittest.TestCase):
                 self.assertRaisesRegex(WrongTypeError, "would become", put, stored, swapped)
         put([one, [1]], [[1], one])
         put([{"@type": "Flange", "holes": one}], [{"@type": "Plate", "holes": [1]}])
+
+    @expected_to_fail(SetBecameListError)
+    def test_a_document_keeps_a_set_that_stands_beside_a_list(self):
+        stored = Document("Pipe", {"parts": [StoredSet([1]), [2]]})
+        ref = self.db.update(lambda tx: tx.create(stored))
+        try:
+            self.db.write(lambda tx: tx.put(ref, Document("Pipe", {"parts": [[1], [2]]})))
+        except WrongTypeError:
+            return
+        if not isinstance(self.db.read(lambda view: view.get(ref)).fields["parts"][0], StoredSet):
+            raise SetBecameListError
 
     def test_a_new_record_keeps_the_value_that_its_factory_gives(self):
         @dataclass

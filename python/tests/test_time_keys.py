@@ -8,6 +8,7 @@ from datetime import UTC, datetime, time, timedelta
 from keelson import ConstraintError, Document, KeyIndex, Ref, Table
 
 from .cluster import connection
+from .known_bugs import expected_to_fail
 
 START = datetime(2027, 1, 10, 10, tzinfo=UTC)
 
@@ -21,6 +22,10 @@ KINDS = (
     ),
 )
 """Each type, with the stored text for so many nanoseconds and the value for microseconds."""
+
+
+class EqualKeysError(Exception):
+    pass
 
 
 class TimeKeysTest(unittest.TestCase):
@@ -86,6 +91,19 @@ class TimeKeysTest(unittest.TestCase):
         self.db.read(check)
         with self.assertRaises(ConstraintError):
             self.db.read(lambda view: table.find(view, by_time, shown(3)))
+
+    @expected_to_fail(EqualKeysError)
+    def test_a_unique_index_refuses_a_time_that_shows_as_equal(self):
+        (_, stored, shown), by_time = KINDS[0], KeyIndex({"at": datetime}, unique=True)
+        weld = make_dataclass("Weld", [("at", datetime)], frozen=True)
+        table, _ = self.table_of(weld, [by_time], [{"at": stored(1999)}])
+        try:
+            self.db.write(lambda tx: table.create(tx, weld(shown(1))))
+        except ConstraintError:
+            return
+        welds = self.db.read(lambda view: view.get_all(view.query(table.all())))
+        self.assertEqual([each.at for each in welds], [shown(1)] * 2)
+        raise EqualKeysError
 
     def test_an_index_takes_an_equal_time_for_its_key(self):
         _, stored, shown = KINDS[0]

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new object goes to the area that it is meant for, or nowhere. */
 class AreaPlacementTest extends AreaFixture {
@@ -276,6 +277,32 @@ class AreaPlacementTest extends AreaFixture {
         .contains(secret)
         .doesNotContain(own);
     assertThat(seenBy(yard())).doesNotContain("classified");
+  }
+
+  private static final class OtherShipWasExported extends RuntimeException {}
+
+  @Test
+  @ExpectedToFail(
+      value = "An export follows every reference that its user may read",
+      withExceptions = OtherShipWasExported.class)
+  void exportOfARootTakesNothingOfAnotherAreaThatAGroupRefersTo() throws IOException {
+    area("create", "navy");
+    Ref<Part> secret = partIn("navy", "classified");
+    Ref<Part> own = partIn("ferry", "main");
+    Ref<Ship> ship = open(firm().withArea("ferry")).update(tx -> tx.create(new Ship(List.of(own))));
+    open(firm()).write(tx -> tx.setRoot(Root.of("ferry", Ship.class), ship));
+    Keelson db = open(firm());
+    Ref<Ship> model = db.update(tx -> tx.create(new Ship(List.of(own, secret))));
+    byte[] planted = db.raw().read(view -> Objects.requireNonNull(view.get(model.id())));
+    open(yard()).raw().write(tx -> tx.put(ship.id(), planted)); // A typed put would be denied.
+    Path file = scratch.resolve("ferry.jsonl");
+
+    keelson("export", file, "--root=ferry", cluster.at()).succeeds();
+
+    assertThat(Files.readString(file)).contains("main");
+    if (Files.readString(file).contains("classified")) {
+      throw new OtherShipWasExported();
+    }
   }
 
   @Test

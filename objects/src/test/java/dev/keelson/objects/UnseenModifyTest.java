@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A modify clashes if a colleague has changed the object since the session last showed it. */
 class UnseenModifyTest {
@@ -43,6 +44,25 @@ class UnseenModifyTest {
     assertSaveClashes();
     display();
     assertSaveClashes();
+  }
+
+  static final class OlderValueCameBack extends RuntimeException {}
+
+  @Test
+  @ExpectedToFail(
+      value = "The stored edit does not say which version the modify was given",
+      withExceptions = OlderValueCameBack.class)
+  void aMergeLeavesAFieldThatOnlyTheColleagueChanged() {
+    session.write("rename", tx -> tx.modify(pipe, old -> new Pipe("riser", old.bore)));
+    bob.write(tx -> tx.put(pipe, new Pipe("main", 300)));
+    session.merge(session.clashes().getFirst(), Pipe.class, _ -> true);
+    session.save();
+
+    Pipe saved = bob.read(view -> view.get(pipe));
+    if (saved.equals(new Pipe("riser", 200))) {
+      throw new OlderValueCameBack();
+    }
+    assertThat(saved).isEqualTo(new Pipe("riser", 300));
   }
 
   @Test
