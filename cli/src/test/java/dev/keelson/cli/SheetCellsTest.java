@@ -88,6 +88,13 @@ class SheetCellsTest {
     assertRefused(words);
   }
 
+  @ParameterizedTest
+  @CsvSource({"99999999999.99", "-99999999999.5"})
+  void aFractionThatWouldRoundToTwelveDigitsIsUntouched(double kg) {
+    query(List.of(new Plate("A", 1, kg, 1, true, 1)));
+    assertThat(apply().succeeds()).contains("No cell");
+  }
+
   @Test
   void aFileThatEndsInACellIsRefused() throws IOException {
     query(List.of(BOW, STERN));

@@ -43,8 +43,11 @@ record SheetNumber(BigDecimal exact, BigDecimal written) {
     BigDecimal meant = isWidenedFloat(value) ? shortest(value.floatValue()) : exact;
     int whole = wholeDigits(meant);
     int digits = Math.clamp(DIGITS_OF_A_FRACTION - 1L + whole, FEWEST_DIGITS, DIGITS_OF_A_FRACTION);
-    BigDecimal rounded =
-        meant.round(new MathContext(Math.max(digits, whole), RoundingMode.HALF_UP));
+    int precision = Math.max(digits, whole);
+    BigDecimal rounded = meant.round(new MathContext(precision, RoundingMode.HALF_UP));
+    if (needsText(rounded)) { // Text is taken to be exact.
+      rounded = meant.round(new MathContext(precision, RoundingMode.DOWN));
+    }
     return new SheetNumber(
         exact, rounded.scale() == meant.scale() ? meant : rounded.stripTrailingZeros());
   }
