@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.DuplicateKeyException;
+import dev.keelson.client.internal.draft.Draft;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
@@ -105,10 +106,11 @@ public final class Table<T> implements Handle {
     checkTakesMembers(tx);
     try (var held = tx.guard.lock()) {
       List<IndexSpec> indexes = tx.definitionOf(id).map(TableDefinition::ready).orElse(List.of());
-      byte[] stored = tx.view().get(object.id());
+      byte[] stored = Draft.readToReplace(tx.view(), object.id());
       move(tx, object, id, members::isTypeOf);
       if (Membership.tableOf(stored) == 0) {
-        storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+        Ref<T> member = new Ref<>(members, object.id());
+        Draft.runUnseen(tx.view(), () -> storeKeysAsRead(tx, member, indexes));
       }
     }
   }

@@ -71,6 +71,42 @@ class PlainPutTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void whatATableReadsOfAMemberIsNotGivenToTheBody(boolean isInTheSave) {
+    record Span(int bore, int length) {}
+    record Run(Span span) {}
+    var byName = KeyIndex.of(Pipe.class, "name", String.class);
+    var bySpan = BoxIndex.of(Run.class, "span", Span.class);
+    Table<Pipe> pipes = bob.update(tx -> tx.createTable(Pipe.class, byName));
+    Table<Run> runs = bob.update(tx -> tx.createTable(Run.class, bySpan));
+    Ref<Run> run = bob.update(tx -> runs.create(tx, new Run(new Span(1, 2))));
+    Ref<Pipe> loose = bob.update(tx -> tx.create(new Pipe("spur", 10, 1)));
+    bob.write(tx -> pipes.add(tx, pipe));
+    Pipe dialog = ann.read(view -> view.get(pipe));
+    widen();
+
+    for (Consumer<ObjectTransaction> body :
+        List.<Consumer<ObjectTransaction>>of(
+            tx -> tx.put(pipes.where(tx, byName, "main").findAny().orElseThrow(), dialog),
+            tx -> pipes.all(tx).toList().forEach(each -> tx.put(each, dialog)),
+            tx -> {
+              pipes.add(tx, pipe);
+              tx.put(pipe, dialog);
+            },
+            tx -> {
+              pipes.add(tx, loose);
+              tx.put(loose, dialog);
+            },
+            tx -> {
+              assertThat(runs.intersecting(tx, bySpan, new Span(0, 9)).toList()).hasSize(1);
+              tx.put(run, new Run(new Span(3, 4)));
+            })) {
+      assertThatThrownBy(() -> run(body, isInTheSave)).hasMessageContaining("has not read it");
+    }
+    assertThat(saved()).isEqualTo(new Pipe("main", 80, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aBodyMayPutWhatItHasReadOrCreatedAndUseEveryOtherCall(boolean isInTheSave) {
     Table<Pipe> table = bob.update(tx -> tx.createTable(Pipe.class));
     Index<String, Pipe> tags = bob.update(tx -> tx.createIndex(String.class, Pipe.class));

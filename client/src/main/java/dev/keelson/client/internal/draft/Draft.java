@@ -149,6 +149,19 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
         : tx.get(id);
   }
 
+  /** Does work of the library whose reads give the body no value. */
+  public static void runUnseen(Transaction tx, Runnable work) {
+    if (tx instanceof Tx own) {
+      own.readingUnseen(
+          () -> {
+            work.run();
+            return true;
+          });
+    } else {
+      work.run();
+    }
+  }
+
   /**
    * Puts a value that was made from the one that it replaces, and from no display of the object.
    */
@@ -226,7 +239,7 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
         onlyCandidates.add(id);
       }
       readsCandidate = true;
-      return members.get(id);
+      return this.<byte @Nullable []>readingUnseen(() -> members.get(id));
     } finally {
       readsCandidate = false;
       viewLock.holder = outer;
@@ -612,9 +625,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
                   id -> {
                     if (read.seen.contains(id)) {
                       restOnNode(id);
+                      onGivenCommitted(id);
                     }
                     readByBody.add(id);
-                    onGivenCommitted(id);
                     if (!reads.contains(id)) {
                       readApart.putIfAbsent(id, number);
                     }

@@ -150,7 +150,7 @@ public final class TableHook implements CommitHook, Structures.Holder {
       try {
         TableWrites written = noted;
         if (written == null || !written.hasChangedAfter(id, writesSoFar)) {
-          return members.get(id);
+          return tx.<byte @Nullable []>readingUnseen(() -> members.get(id));
         } else if (written.valueAfter(id, writesSoFar) instanceof byte[] value) {
           return value;
         }

@@ -188,11 +188,12 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   /** Makes reads on which it rests, but whose values its body is not given. */
   public final <T extends @Nullable Object> T readingUnseen(Supplier<T> reads) {
     long outer = viewLock.acquire();
+    boolean wasUnseen = readsUnseen;
     try {
       readsUnseen = true;
       return reads.get();
     } finally {
-      readsUnseen = false;
+      readsUnseen = wasUnseen;
       viewLock.holder = outer;
     }
   }
