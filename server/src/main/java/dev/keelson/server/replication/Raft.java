@@ -686,7 +686,7 @@ public final class Raft {
   }
 
   private void onAppend(int from, Append append, boolean isRelayed) {
-    if (isOutdated(append.identity(), append.voterChanges())) {
+    if (isOutdated(append.identity(), append.voterChanges()) && !mayBeOfRolledBackSite(append)) {
       // It is answered only if that makes it step down. Otherwise it would send its snapshot.
       if (append.voterChanges() < log.voterChanges() - 1) {
         acknowledge(from, false, commitIndex);
@@ -722,6 +722,14 @@ public final class Raft {
   /** All that a mirror has logged was committed. Only a take-over may end its log sooner. */
   private boolean guardsWholeLog() {
     return isHeldBack && Eras.of(log.lastTerm()) == era();
+  }
+
+  /**
+   * A leader that lacks only the last change of voters is not made to step down, so a mirror
+   * compares logs with it. Its quorum overlaps that of the present voters, so it is their site's.
+   */
+  private boolean mayBeOfRolledBackSite(Append append) {
+    return guardsWholeLog() && !isOutdated() && append.voterChanges() == log.voterChanges() - 1;
   }
 
   private void stayAheadOf(int leader) {
