@@ -5,6 +5,7 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.UnavailableException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No restore or take-over gives a group a right, or lets a name in, unasked. */
 class LastingWithdrawalsTest extends RestoreFixture {
@@ -79,6 +81,106 @@ class LastingWithdrawalsTest extends RestoreFixture {
     keelson("promote", "--keep-changes", target.at()).succeeds();
 
     assertThat(rightsIn(target)).contains("trial: read");
+  }
+
+  @Test
+  void withdrawnGrantDoesNotReturnUnderCoverOfEveryones() throws IOException {
+    grant(live, "everyone", "read").succeeds();
+    Path file = backup(live);
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      admin.grant("ferry", new Areas.Grant("yard", Right.NONE));
+    }
+    Cluster target = successor(live, addresses(1));
+
+    keelson("restore", "--promote", file, target.at()).succeeds();
+
+    assertThat(rightsIn(target)).contains("everyone: read").doesNotContain("yard");
+  }
+
+  @Test
+  void survivorThatIsBehindTheBackupTakesNoRightAway() throws IOException {
+    Cluster old = cluster(3);
+    keelson("area", "create", "ferry", old.at()).succeeds();
+    try (AdminClient admin = AdminClient.connect(old.options())) {
+      String last = old.addresses().getLast();
+      assertThat(Waiting.until(Clusters.PATIENCE, () -> !admin.rightsAt(last).areas().isEmpty()))
+          .isTrue();
+    }
+    old.nodes().getLast().close();
+    grant(old, "yard", "write").succeeds();
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    Path file = backup(old);
+    old.stop();
+    old.nodes().add(Node.start(old.folder().config(3), Tuning.forHeap(256 << 20)));
+    Cluster target = successor(old, addresses(1));
+
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
+
+    assertThat(rightsIn(target)).contains("yard: write");
+  }
+
+  @Test
+  void deniedWithdrawalIsNotCarriedOutLater() throws IOException {
+    Path file = backup(live);
+    List<String> asWriter =
+        List.of(
+            "--cluster=" + live.addresses().getFirst(),
+            "--credentials=" + issue(live, "ann", "ann"),
+            "--folder=" + live.folder().path());
+
+    keelson("area", "grant", "ferry", "yard", "none", asWriter).failsWith("ADMIN");
+
+    assertThat(rightsIn(restored(live, file))).contains("yard: write");
+  }
+
+  @Test
+  void keptTrialGrantReplacesAnEarlierWithdrawal() throws IOException {
+    grant(live, "yard", "none").succeeds();
+    Cluster target = successor(live, addresses(1));
+    keelson("restore", backup(live), target.at()).succeeds();
+    grant(target, "yard", "read", "--rehearsal").succeeds();
+
+    keelson("promote", "--keep-changes", target.at()).succeeds();
+
+    assertThat(rightsIn(target)).contains("yard: read");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the withdrawal is passed on to a rehearsal",
+      withExceptions = RightIsMissing.class)
+  void standbyHasARightThatWasGrantedAgain() throws IOException {
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+    grant(live, "yard", "none").succeeds();
+    grant(live, "yard", "write").succeeds();
+
+    keelson("promote", standby.at()).succeeds();
+
+    requireYardsRight(standby);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A note does not say when it was made",
+      withExceptions = RightIsMissing.class)
+  void grantWithoutTheFolderOutdatesItsNote() throws IOException {
+    grant(live, "yard", "none").succeeds();
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      admin.grant("ferry", new Areas.Grant("yard", Right.WRITE));
+    }
+
+    requireYardsRight(restored(live, backup(live)));
+  }
+
+  private static void requireYardsRight(Cluster cluster) {
+    if (!rightsIn(cluster).contains("yard: write")) {
+      throw new RightIsMissing();
+    }
+  }
+
+  private static final class RightIsMissing extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   @Test

@@ -95,13 +95,13 @@ public record Areas(List<Area> all) {
         .isPresent();
   }
 
-  /** What would leave no group with more than it has there, in the areas that both have. */
+  /** What would leave no grant above the same one there, in the areas that both have. */
   public List<Withdrawal> withdrawalsDownTo(Areas other) {
     List<Withdrawal> found = new ArrayList<>();
     for (Area area : all) {
       if (other.named(area.name).orElse(null) instanceof Area there) {
         for (Grant grant : area.grants) {
-          found.add(new Withdrawal(area.name, new Grant(grant.group, there.rightOf(grant.group))));
+          found.add(new Withdrawal(area.name, new Grant(grant.group, there.ownRightOf(grant.group))));
         }
       }
     }

@@ -12,8 +12,10 @@ import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -109,7 +111,7 @@ public final class AreaCommand {
         if (right == Areas.Right.NONE && !lowers && !isNoted && before.named(area).isPresent()) {
           throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
         }
-        if (lowers) {
+        if (lowers && isAdmin(options)) {
           note(notes, change); // First, since the main site may be lost before it answers.
         }
         admin.grant(area, change.left());
@@ -135,6 +137,12 @@ public final class AreaCommand {
       }
       SecondSiteNews.require(options, out());
       return 0;
+    }
+
+    /** Anybody else's withdrawal may be denied, and must then leave no note. */
+    private static boolean isAdmin(ClientOptions options) throws IOException {
+      return options.credentials() instanceof Path own
+          && Credentials.subjectOf(Credentials.load(own).certificate()).role().equals("admin");
     }
 
     private static void note(List<ClusterFolder> folders, Areas.Withdrawal change)

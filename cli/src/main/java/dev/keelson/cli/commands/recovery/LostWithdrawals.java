@@ -72,6 +72,31 @@ final class LostWithdrawals {
     }
   }
 
+  /** The grants that a rehearsal has beyond its backup, as the notes that would keep them. */
+  static List<Withdrawal> notesOfTrials(AdminClient target) {
+    Reply.Described database = target.describe();
+    List<Withdrawal> notes = new ArrayList<>();
+    for (Withdrawal trial : trialsIn(database, target)) {
+      String group = trial.left().group();
+      if (database.scope().areas().named(trial.area()).orElse(null) instanceof Areas.Area area) {
+        notes.add(new Withdrawal(area.name(), new Areas.Grant(group, area.ownRightOf(group))));
+      }
+    }
+    return notes;
+  }
+
+  /** Replaces the notes that these outdate, as a grant in a live database does. */
+  static void replaceNotes(List<Withdrawal> notes, List<ClusterFolder> folders) throws IOException {
+    for (ClusterFolder folder : folders) {
+      for (Withdrawal note : notes) {
+        if (folder.isWritable()
+            && WithdrawalNotes.mention(folder, note.area(), note.left().group())) {
+          WithdrawalNotes.add(folder, note);
+        }
+      }
+    }
+  }
+
   private static List<Withdrawal> trialsIn(Reply.Described database, AdminClient target) {
     if (database.rehearsal() && database.baselinesChanged()) {
       for (String address : database.gateways()) {

@@ -6,9 +6,11 @@ import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
@@ -132,9 +134,14 @@ public final class PromoteCommand extends Subcommand {
         try (PromotionMark mark = new PromotionMark(admin)) {
           new Retirement(cluster, admin, mark, declared, out)
               .carryOut(addressesIn(folder, cluster), folder);
+          List<Areas.Withdrawal> kept = LostWithdrawals.notesOfTrials(admin);
           mark.promote(
               keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt(),
               !keepChanges);
+          LostWithdrawals.replaceNotes(
+              kept,
+              WithdrawalNotes.foldersOf(
+                  Original.databasesIn(target.source()), folder, cluster.credentials()));
         }
       } else {
         checkAlone(target, cluster, folder);

@@ -116,7 +116,7 @@ final class Rivals {
         .toList();
   }
 
-  /** The live nodes that know best: a database's leader, or without one, all its nodes. */
+  /** The live nodes that know best: a database's leader, or without one, all its nodes that are not behind the backup. */
   List<String> bestInformed() {
     Set<Long> led =
         live()
@@ -125,6 +125,7 @@ final class Rivals {
             .collect(Collectors.toSet());
     return live()
         .filter(node -> node.log().leads() || !led.contains(node.log().identity()))
+        .filter(node -> node.log().leads() || !isBehind(node))
         .map(Reached::address)
         .toList();
   }
@@ -308,6 +309,10 @@ final class Rivals {
     List<Reply.Described.Epoch> epochs = node.details().epochs();
     return originalsOf(node)
         .noneMatch(original -> original.covers(node.log().commitNumber(), epochs));
+  }
+
+  private boolean isBehind(Reached node) {
+    return !isAhead(node) && node.log().commitNumber() < lastCommitKept(node);
   }
 
   /** The last commit of the node's database that came down to the backup, or -1 for a sibling. */
