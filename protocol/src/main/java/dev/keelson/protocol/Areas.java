@@ -101,7 +101,8 @@ public record Areas(List<Area> all) {
     for (Area area : all) {
       if (other.named(area.name).orElse(null) instanceof Area there) {
         for (Grant grant : area.grants) {
-          found.add(new Withdrawal(area.name, new Grant(grant.group, there.ownRightOf(grant.group))));
+          found.add(
+              new Withdrawal(area.name, new Grant(grant.group, there.ownRightOf(grant.group))));
         }
       }
     }

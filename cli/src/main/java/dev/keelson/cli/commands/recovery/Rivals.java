@@ -116,7 +116,10 @@ final class Rivals {
         .toList();
   }
 
-  /** The live nodes that know best: a database's leader, or without one, all its nodes that are not behind the backup. */
+  /**
+   * The live nodes that know best: a database's leader, or without one, all its nodes that are not
+   * behind the backup.
+   */
   List<String> bestInformed() {
     Set<Long> led =
         live()
