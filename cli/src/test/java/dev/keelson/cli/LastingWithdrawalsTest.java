@@ -179,7 +179,7 @@ class LastingWithdrawalsTest extends RestoreFixture {
     }
   }
 
-  private static final class RightIsMissing extends RuntimeException {
+  static final class RightIsMissing extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 

@@ -141,7 +141,8 @@ public final class AreaCommand {
 
     /** Anybody else's withdrawal may be denied, and must then leave no note. */
     private static boolean isAdmin(ClientOptions options) throws IOException {
-      return options.credentials() instanceof Path own
+      Path own = options.credentials();
+      return own != null
           && Credentials.subjectOf(Credentials.load(own).certificate()).role().equals("admin");
     }
 

@@ -78,7 +78,8 @@ final class LostWithdrawals {
     List<Withdrawal> notes = new ArrayList<>();
     for (Withdrawal trial : trialsIn(database, target)) {
       String group = trial.left().group();
-      if (database.scope().areas().named(trial.area()).orElse(null) instanceof Areas.Area area) {
+      Areas.Area area = database.scope().areas().named(trial.area()).orElse(null);
+      if (area != null) {
         notes.add(new Withdrawal(area.name(), new Areas.Grant(group, area.ownRightOf(group))));
       }
     }
