@@ -116,6 +116,26 @@ class RevertTest {
     assertThat(ann.<Span>read(view -> view.get(span)).aft).isEqualTo(50);
   }
 
+  static final class TakenBackTwice extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(value = "The revert does not write that object", withExceptions = TakenBackTwice.class)
+  void aRevertedCommitWhoseValueStayedCannotBeUndone() {
+    setStatus(script, parts.get(0), "spoiled");
+    setStatus(script, parts.get(1), "spoiled");
+    long mended = setStatus(script, parts.get(0), "new");
+    revert("--apply").succeeds();
+
+    keelson("undo", mended, cluster);
+
+    if (saved().getFirst().status.equals("spoiled")) {
+      throw new TakenBackTwice();
+    }
+    assertThat(saved()).extracting(Part::status).containsOnly("new");
+  }
+
   @Test
   void aCommitThatAColleagueHasUndoneIsLeftOut() {
     setKg(script, parts.get(0), 5);

@@ -31,7 +31,7 @@ public final class LaterLinks {
   /** Reads those of the commits that it has not yet. */
   public void read(Collection<Long> commits) {
     List<Long> unread = commits.stream().filter(commit -> !read.contains(commit)).toList();
-    new NetEffect(reads, new CommitLogReader(reads).recordsOf(unread), id -> true)
+    NetEffect.of(reads, new CommitLogReader(reads).recordsOf(unread), id -> true)
         .linkWrites.forEach(
             write ->
                 targets

@@ -14,8 +14,10 @@ import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastWrites;
 import dev.keelson.protocol.CommitRecord;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,16 +74,39 @@ final class NetEffect {
   private final List<Change> nodes = new ArrayList<>();
   private long current;
 
+  private NetEffect() {}
+
   /** Reads the wanted ones of the objects that these commits wrote. */
-  NetEffect(PastReads reads, NavigableMap<Long, CommitRecord> commits, LongPredicate isWanted) {
-    PastWrites writes = new PastWrites(reads, this::add);
-    commits.forEach(
-        (commit, record) ->
-            LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
-                .filter(isWanted)
-                .forEach(id -> writes.ask(commit, id)));
+  static NetEffect of(
+      PastReads reads, NavigableMap<Long, CommitRecord> commits, LongPredicate isWanted) {
+    return ofEach(reads, List.of(commits), isWanted).getFirst();
+  }
+
+  /** The same for several groups of commits, which share the calls. */
+  static List<NetEffect> ofEach(
+      PastReads reads, List<NavigableMap<Long, CommitRecord>> groups, LongPredicate isWanted) {
+    List<NetEffect> effects = new ArrayList<>();
+    Deque<NetEffect> askers = new ArrayDeque<>();
+    PastWrites writes =
+        new PastWrites(
+            reads,
+            (commit, id, earlier, later) -> askers.removeFirst().add(commit, id, earlier, later));
+    for (NavigableMap<Long, CommitRecord> commits : groups) {
+      NetEffect effect = new NetEffect();
+      effects.add(effect);
+      commits.forEach(
+          (commit, record) ->
+              LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
+                  .filter(isWanted)
+                  .forEach(
+                      id -> {
+                        askers.add(effect);
+                        writes.ask(commit, id);
+                      }));
+    }
     writes.finish();
-    addNodes();
+    effects.forEach(NetEffect::addNodes);
+    return effects;
   }
 
   private void add(long commit, long id, Copy earlier, Copy later) {

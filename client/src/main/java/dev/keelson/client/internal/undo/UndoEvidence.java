@@ -25,6 +25,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Checks against the history's values that a commit took back what it says. Together with those
@@ -38,6 +39,11 @@ public final class UndoEvidence {
   public record Exemptions(boolean allButRoots, LongPredicate objects) {}
 
   private record Question(long commit, List<Long> named) {}
+
+  private static final int UNDOS_AT_ONCE = 64;
+
+  /** A larger commit fills a call by itself, and is checked alone to save memory. */
+  private static final int SMALL_COMMIT_WRITES = 256;
 
   private final PastReads reads;
   private final BiFunction<Long, Long, Exemptions> exemptions;
@@ -94,9 +100,52 @@ public final class UndoEvidence {
         records.size() == all.size()
             && (undoes.kind() == Kind.PART
                 ? confirmsPart(records)
-                : confirmsWhole(commit, undoes, new NetEffect(reads, records, id -> true)));
+                : confirmsWhole(commit, undoes, NetEffect.of(reads, records, id -> true)));
     answers.put(question, answer);
     return answer;
+  }
+
+  /**
+   * Answers in few calls what {@link #confirms} would be asked of these undos one by one.
+   *
+   * @param undone for each undo in one commit, the commit that it names
+   */
+  void prepare(NavigableMap<Long, Long> undone) {
+    List<Question> open = new ArrayList<>();
+    undone.forEach((commit, named) -> open.add(new Question(commit, List.of(named))));
+    open.removeIf(answers::containsKey);
+    for (int from = 0; from < open.size(); from += UNDOS_AT_ONCE) {
+      answerTogether(open.subList(from, Math.min(open.size(), from + UNDOS_AT_ONCE)));
+    }
+  }
+
+  private void answerTogether(List<Question> questions) {
+    NavigableMap<Long, CommitRecord> records =
+        new CommitLogReader(reads)
+            .recordsOf(
+                questions.stream()
+                    .flatMap(each -> Stream.of(each.named.getFirst(), each.commit))
+                    .toList());
+    List<NavigableMap<Long, CommitRecord>> pairs = new ArrayList<>();
+    for (Question question : questions) {
+      NavigableMap<Long, CommitRecord> pair = new TreeMap<>(records);
+      pair.keySet().retainAll(List.of(question.named.getFirst(), question.commit));
+      if (pair.size() == 2 && pair.values().stream().allMatch(UndoEvidence::isSmall)) {
+        pairs.add(pair);
+      }
+    }
+    List<NetEffect> effects = NetEffect.ofEach(reads, pairs, id -> true);
+    for (int i = 0; i < pairs.size(); i++) {
+      long named = pairs.get(i).firstKey();
+      long commit = pairs.get(i).lastKey();
+      answers.put(
+          new Question(commit, List.of(named)),
+          confirmsWhole(commit, Undoes.of(Kind.UNDO, named), effects.get(i)));
+    }
+  }
+
+  private static boolean isSmall(CommitRecord record) {
+    return record.written().length + record.deleted().length <= SMALL_COMMIT_WRITES;
   }
 
   /** Whether a commit wrote any object, root, entry or sum that the others did. */
@@ -109,7 +158,7 @@ public final class UndoEvidence {
   }
 
   private NetEffect effectOf(Collection<Long> commits) {
-    return new NetEffect(reads, new CommitLogReader(reads).recordsOf(commits), id -> true);
+    return NetEffect.of(reads, new CommitLogReader(reads).recordsOf(commits), id -> true);
   }
 
   /** The last part answers for the roots and entries of all. */
@@ -120,7 +169,7 @@ public final class UndoEvidence {
             .boxed()
             .collect(Collectors.toSet());
     Collection<Course<ByteBuffer>> objects =
-        new NetEffect(reads, records, written::contains).objects.values();
+        NetEffect.of(reads, records, written::contains).objects.values();
     return !objects.isEmpty()
         && objects.stream()
             .allMatch(object -> object.first == records.firstKey() && object.isBack());

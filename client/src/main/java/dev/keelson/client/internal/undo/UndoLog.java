@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -96,7 +98,9 @@ public final class UndoLog {
   public InForce about(Collection<Long> commits) {
     InForce state = new InForce();
     List<Long> unproven = new ArrayList<>();
-    for (long commit : relatedTo(commits)) {
+    Set<Long> related = relatedTo(commits);
+    prepareEvidence(related);
+    for (long commit : related) {
       if (statements.get(commit) instanceof Statement statement) {
         try {
           if (statement.undoes.commits()[0] <= horizon) {
@@ -117,6 +121,22 @@ public final class UndoLog {
       }
     }
     return state;
+  }
+
+  private void prepareEvidence(Set<Long> commits) {
+    NavigableMap<Long, Long> undone = new TreeMap<>();
+    for (long commit : commits) {
+      if (statements.get(commit) instanceof Statement statement
+          && statement.undoes.kind() == Kind.UNDO
+          && statement.undoes.commits()[0] > horizon) {
+        undone.put(commit, statement.undoes.commits()[0]);
+      }
+    }
+    try {
+      evidence.prepare(undone);
+    } catch (SnapshotTooOldException e) {
+      // Asking about each in turn shows which one that is, and whether it matters.
+    }
   }
 
   /**
