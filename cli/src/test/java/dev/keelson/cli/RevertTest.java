@@ -121,7 +121,9 @@ class RevertTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The revert does not write that object", withExceptions = TakenBackTwice.class)
+  @ExpectedToFail(
+      value = "The revert does not write that object",
+      withExceptions = TakenBackTwice.class)
   void aRevertedCommitWhoseValueStayedCannotBeUndone() {
     setStatus(script, parts.get(0), "spoiled");
     setStatus(script, parts.get(1), "spoiled");

@@ -166,7 +166,7 @@ public final class Revert {
       List<Long> ofLinks = othersThatWroteItsLinks();
       links.read(ofLinks);
       asked.addAll(ofLinks);
-      InForce then = log.about(asked);
+      InForce then = log.about(asked, ofAuthor);
       if (!commits.isEmpty()) {
         then.add(present + 1, undoes());
       }

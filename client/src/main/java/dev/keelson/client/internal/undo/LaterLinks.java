@@ -32,7 +32,8 @@ public final class LaterLinks {
   public void read(Collection<Long> commits) {
     List<Long> unread = commits.stream().filter(commit -> !read.contains(commit)).toList();
     NetEffect.of(reads, new CommitLogReader(reads).recordsOf(unread), id -> true)
-        .linkWrites.forEach(
+        .linkWrites
+        .forEach(
             write ->
                 targets
                     .computeIfAbsent(write.link(), unused -> new TreeMap<>())

@@ -96,6 +96,15 @@ public final class UndoLog {
 
   /** The state after the commits read so far. It knows of these, and of all that bear on them. */
   public InForce about(Collection<Long> commits) {
+    return about(commits, commits);
+  }
+
+  /**
+   * The same, if only some of them may be taken back.
+   *
+   * @param toTakeBack those of the commits of which it must also know whether they may be undone
+   */
+  public InForce about(Collection<Long> commits, Collection<Long> toTakeBack) {
     InForce state = new InForce();
     List<Long> unproven = new ArrayList<>();
     Set<Long> related = relatedTo(commits);
@@ -115,9 +124,16 @@ public final class UndoLog {
           if (statement.undoes.commits()[0] > horizon) {
             throw e;
           }
-          checkBearsOnNone(commit, statement, unproven, commits);
+          checkBearsOnNone(
+              commit, Arrays.stream(statement.undoes.commits()).boxed().toList(), commits);
           unproven.add(commit);
         }
+      }
+    }
+    for (int i = 1; i < unproven.size(); i++) {
+      // While it is in force, it may have taken back what an earlier one put back.
+      if (state.contains(unproven.get(i))) {
+        checkBearsOnNone(unproven.get(i), unproven.subList(0, i), toTakeBack);
       }
     }
     return state;
@@ -143,10 +159,8 @@ public final class UndoLog {
    * A commit that names one which has left the history cannot be checked. It counts as an ordinary
    * one, unless it may have taken back one of those asked about.
    */
-  private void checkBearsOnNone(
-      long commit, Statement statement, List<Long> unproven, Collection<Long> asked) {
-    Set<Long> suspects = new HashSet<>(unproven);
-    Arrays.stream(statement.undoes.commits()).forEach(suspects::add);
+  private void checkBearsOnNone(long commit, List<Long> others, Collection<Long> asked) {
+    Set<Long> suspects = new HashSet<>(others);
     suspects.retainAll(new HashSet<>(asked));
     suspects.removeIf(each -> each <= horizon);
     if (!suspects.isEmpty() && evidence.overlaps(commit, suspects)) {
