@@ -2,7 +2,17 @@
 
 What Keelson still lacks, and what the next change should know. Each entry of [the journal](README.md) has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
 
-## First
+## Bugs
+
+- **The first table of the known issues** has the losses, wrong answers and leaks. Most have a fix left to try. The roots' names need [buckets for each area](decisions/a-group-gets-its-own-roots.md), and a large undo's sums an atomic undo.
+- **[The testers of the fixes](measurements/independent-tests-of-0-8.md) all found bugs,** and left leads. Their own repairs have had no tester, and the record has not been repeated on the fixes.
+- **No fix has been tried** for [the nine bugs at the limits](bugs/open-at-the-limits.md).
+- **Known by reading, with no test:** shard numbers repeat after a restore or a take-over, and a restore's leap covers 16 take-overs. After a take-over a shard has one whole copy until the others catch up. A mirror that restarts during `take-over` can admit a revoked client until the command ends. Groups share the bound on clients with locks, and can confirm a baseline's name by guessing it. A group's large undo must end within the history.
+- **Tests to build:** areas in the random simulation; take-overs, slow mirrors, self-repair and failing system calls in the torture run; a rolling upgrade from 0.6.0, which the manual still promises. Two property tests and the audit model an undo by values alone.
+- **Tests to give back their strictness:** unequal nodes, the seeds that were cut, the lost `CommitResult`, both ways to create and write, and a view's age after a rewind. About a dozen scripts pass only on some seeds, and two-site seed 476 fails through the model of a link. The torture checker can raise a false alarm across machines with skewed clocks.
+- **Code that serves only 0.5.0's programs** is still there.
+
+## Speed
 
 1. **0.7.0 is worse than 0.6.0 where workstations lack CPU.** [On starved hosts](measurements/the-release-on-separate-machines.md#are-the-priced-guesses-to-blame) `drift`'s median update was 10 to 28% longer. `swarm`'s p99 on twelve servers was 22 to 24 s, against 13 to 14.
    The leader's moves of workstations are suspected, since each costs a check of the cache. No build without them has run. The priced guesses were cleared.
@@ -10,9 +20,9 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 3. **`tool` has no figures on separate machines.** [Its load timed out](measurements/the-release-on-separate-machines.md#tool-did-not-run) on reservations, and the cause is not known.
 4. **`peak-b` stalls for seconds on one machine,** in 0.6.0 too, and [0.7.0 may be worse](measurements/the-figures-of-0-7.md): it refused 6,118 updates in one run, against 18 at most. Not traced.
 5. **Whether warm typed reads are slower than in 0.6.0.** A warm `get` is level, unless a member's constructor alters it. But `oo7`'s hot traversal took 5 to 42% longer in three pairs of three. Not traced.
-6. **[The record of the final code](measurements/the-record-of-the-final-code.md) did not pass whole.** Most audits fail the rule of a few attempts, since [quick updates race](decisions/quick-updates-race.md) up to 32 times and the rule allows 8. Either the race or the rule must change.
+6. **[The record of the final code](measurements/the-record-of-the-final-code.md) did not pass whole.** The audits have not been repeated since [the race was shortened](bugs/a-quick-update-raced-32-times.md).
    Two torture seeds were traced to [the checker](bugs/the-checker-ordered-a-discarded-attempt.md). Simulation seed 7408882 still fails, since a simulated message keeps the rate of its link after that has been widened.
-   One torture seed was refused for disk space a moment before the gauge said so, and two audits had late calls.
+   Torture seed 99003 has not been repeated since refusals and gauges share one meaning of "full". Two audits had late calls.
 
 ## The main job
 

@@ -2,6 +2,115 @@
 
 An entry tells how things stood when it was written. [The known issues](../../docs/known-issues.md) are the ones that are open today.
 
+## Of 0.8.0
+
+- [A backup of an old commit lacked baselines](a-backup-of-an-old-commit-lacked-baselines.md)
+- [A baseline got the serial of a lost one](a-baseline-got-a-lost-serial.md)
+- [A cache file kept a lost commit after the workstation had used the new site](a-cache-file-kept-a-lost-commit.md)
+- [In an outage, a change waited and then showed a key that queries miss](a-change-was-unchecked-in-an-outage.md)
+- [A closed working directory stopped a restore, and named no remedy](a-closed-directory-stopped-a-restore.md)
+- [A copy's merge counted as shown](a-copys-merge-counted-as-shown.md)
+- [A discard missed a redone edit](a-discard-missed-a-redone-edit.md)
+- [A group read the message of a commit that also changed a root](a-group-read-the-message-of-a-commit-to-a-root.md)
+- [A group saw the names of other ships, and open views kept withdrawn data](a-group-saw-the-names-of-other-ships.md)
+- [A group could undo a step of a copy](a-group-undid-a-step-of-a-copy.md)
+- [A group used up the firm's room for locks](a-group-used-up-the-room-for-locks.md)
+- [A cache that a group had filled erased other ships' roots](a-groups-cache-erased-other-ships-roots.md)
+- [A commit that was larger than the share took later commits along](a-heavy-commit-took-later-ones-along.md)
+- [A kept conflict left a sum wrong](a-kept-conflict-left-a-sum-wrong.md)
+- [A large undo shows half a state](a-large-undo-shows-half-a-state.md)
+- [A large undo stopped half done at a claimed set](a-large-undo-stopped-at-a-claimed-set.md)
+- [A long client name waited for the timeout](a-long-client-name-waited-for-the-timeout.md)
+- [Any message could pass a commit off as undone](a-message-passed-a-commit-off-as-undone.md)
+- [A mirror confirmed what a restart lost](a-mirror-confirmed-what-a-restart-lost.md)
+- [A moment without file descriptors ended a node](a-moment-without-descriptors-ended-a-node.md)
+- [A moment without room dropped all history](a-moment-without-room-dropped-the-history.md)
+- [A group's member ended the claims of an engineer with the same name](a-namesake-in-a-group-ended-a-claim.md)
+- [A program with a new key could not commit](a-new-key-could-not-commit.md)
+- [A pan left no offline picture](a-pan-left-no-offline-picture.md)
+- [A plain backup finished an older one](a-plain-backup-finished-an-older-one.md)
+- [A plain put replaced what it had not read](a-plain-put-replaced-what-it-had-not-read.md)
+- [A put dropped a change to a shared array](a-put-dropped-a-change-to-a-shared-array.md)
+- [A query let a stale put through](a-query-let-a-stale-put-through.md)
+- [A quick update raced up to 32 times](a-quick-update-raced-32-times.md)
+- [A recent edit is refused in an outage](a-recent-edit-is-refused-in-an-outage.md)
+- [A redo lost a removal when a key changed](a-redo-lost-a-removal-when-a-key-changed.md)
+- [A redraw called a live object missing](a-redraw-called-a-live-object-missing.md)
+- [A redraw went behind what the session had told](a-redraw-went-behind-what-the-session-told.md)
+- [A repeated revert took back a colleague's work](a-repeated-revert-undid-a-colleague.md)
+- [A restarted rehearsal forgot the names that its original had revoked](a-restarted-rehearsal-forgot-revoked-names.md)
+- [A restore numbered backwards](a-restore-numbered-backwards.md)
+- [A restore or a take-over brought back a withdrawn right](a-restore-or-take-over-revived-a-right.md)
+- [A restore took in what was not in its backup](a-restore-took-in-what-was-not-in-its-backup.md)
+- [A restore under another authority forgot the revoked names](a-restore-under-another-authority-forgot-revoked-names.md)
+- [A revert left references dangling](a-revert-left-references-dangling.md)
+- [A revert stopped at a tidied object, and at an imported list](a-revert-saw-conflicts-that-were-none.md)
+- [A revert took back a later change that ended on the same value](a-revert-undid-an-equal-change.md)
+- [A revoked admin can command a node that is cut off](a-revoked-admin-commands-a-cut-off-node.md)
+- [A rolled-back site served on if it lacked one change of voters](a-rolled-back-site-hid-behind-a-change-of-voters.md)
+- [A rolled-back site overwrote its mirrors, and confirmed commits that they lacked](a-rolled-back-site-overwrote-its-mirrors.md)
+- [A salvage followed the abandoned history](a-salvage-followed-the-abandoned-history.md)
+- [A salvage takes a deposed leader for a fork](a-salvage-takes-a-deposed-leader-for-a-fork.md)
+- [A save said that it wrote nothing](a-save-said-that-it-wrote-nothing.md)
+- [A shard rested on one disk after a take-over](a-shard-rested-on-one-disk-after-a-take-over.md)
+- [A sheet's value locked an object with a `float`](a-sheet-locked-an-object-with-a-float.md)
+- [A slow holder made the cluster give up its history](a-slow-holder-lost-the-history.md)
+- [A stack of undos got slower with each one](a-stack-of-undos-got-slower-with-each.md)
+- [A large undo that had stopped could never end](a-stopped-undo-lost-its-history.md)
+- [A sum's 1,000 notes lost an addition twice, and refused good undos](a-sums-notes-ran-out.md)
+- [A switch-over lost claims, and accepted mirrors that could not serve](a-switch-over-lost-claims.md)
+- [A right that was granted in a rehearsal went live unasked](a-trial-grant-went-live.md)
+- [A watch fell silent when a right was taken away](a-watch-fell-silent-at-a-withdrawal.md)
+- [A disk that ran short dropped all of its history at once](all-history-went-at-once.md)
+- [All mirrors gave up their state for values that were dropped](all-mirrors-gave-up-their-state-for-dropped-values.md)
+- [Three kinds of allowed work in areas are still refused](allowed-work-in-areas-is-refused.md)
+- [An abandoned take-over halted the main site](an-abandoned-take-over-halted-the-main-site.md)
+- [A column that the user added to a sheet erased a field](an-added-column-erased-a-field.md)
+- [An interrupted query left half a sheet, and `update` stored its cut number](an-interrupted-query-left-half-a-sheet.md)
+- [A copy followed a group's reference to another ship](copy-followed-a-planted-reference.md)
+- [Python's `create_all` put other types into a table](create-all-puts-strangers-in-a-table.md)
+- [A group's denied copies opened shards](denied-copy-opened-shards.md)
+- [`follow` inside an update threw `ClassCastException`](follow-inside-an-update-threw-a-class-cast.md)
+- ["Full" had two meanings](full-had-two-meanings.md)
+- [A group could not duplicate an object that refers outside](group-could-not-copy-a-reference.md)
+- [A group's session file did not open after a restart](groups-session-file-did-not-open-after-a-restart.md)
+- [An import showed alternatives to the group](import-showed-alternatives-to-the-group.md)
+- [After a restore, a kept edit returned in another area](kept-edit-returned-in-another-area.md)
+- [A group's locks and claims outlasted its right](locks-and-claims-outlasted-a-withdrawal.md)
+- [A node on a new disk hid the areas](new-node-hid-the-areas.md)
+- [Offline edits went by stale areas](offline-edits-went-by-stale-areas.md)
+- [An offline object went to the area that was open last](offline-object-went-to-the-last-area.md)
+- [One failed look at a file erased a node](one-failed-look-erased-a-node.md)
+- [Nine bugs at the limits that stay open](open-at-the-limits.md)
+- [Ordinary sheets were refused, or for a false reason](ordinary-sheets-were-refused.md)
+- [A `Document`'s put swapped a set for a list inside an element](put-swaps-a-set-inside-a-list.md)
+- [Python left entries out of a set or a dict](python-hides-entries-of-a-map.md)
+- [Python's `put(ref, old, new)` stored a combination that its class alters](python-put-by-field-stores-what-its-class-alters.md)
+- [Python's `put(ref, old, new)` touched fields that did not differ](python-put-by-field-touches-unchanged-fields.md)
+- [Python's queries missed a time that Java had stored](python-query-misses-a-java-time.md)
+- [Python read one subtype as another](python-reads-one-subtype-as-another.md)
+- [Two Python threads of one transaction lost a `modify`](python-threads-lose-a-modify.md)
+- [A query missed members that read as a `@Fallback`, or as a large double](query-misses-a-fallback.md)
+- [A followed query showed a key that queries miss](query-misses-a-key-that-its-record-alters.md)
+- [A promotion or a take-over repeated the wrong withdrawals](repeated-withdrawals-went-wrong.md)
+- [A resumed import ignored its area](resumed-import-ignored-its-area.md)
+- [An edit stored an object under its own root in the shared area](root-in-an-edit-leaked-its-object.md)
+- [Slow mirrors ran out of memory](slow-mirrors-ran-out-of-memory.md)
+- [`status` understated the history after a drop for room](status-understated-the-history.md)
+- [The torture checker excused more than deferred reads](the-checker-excused-more-than-deferred-reads.md)
+- [The history exceeded its share](the-history-exceeded-its-share.md)
+- [The log denied what the history had dropped](the-log-denied-what-the-history-lost.md)
+- [A start trusted the log's last bytes too far](the-log-trusted-bytes-that-it-had-not-stored.md)
+- [The object page disagreed with `get` and `query`](the-object-page-disagreed-with-get-and-query.md)
+- [Two event loops got one thread, and the tests hung](two-event-loops-got-one-thread.md)
+- [Two new nodes got one number](two-new-nodes-got-one-number.md)
+- [Two undos of dropped commits blocked a revert](two-old-undos-blocked-a-revert.md)
+- [`update` ignored a cell that was typed back](update-ignored-a-cell-that-was-typed-back.md)
+- [`update` stored a rounding to twelve digits](update-stored-a-rounding-to-twelve-digits.md)
+- [`update` stored text that a spreadsheet had mangled](update-stored-what-a-spreadsheet-had-mangled.md)
+- [`update` took a near number for an untouched cell](update-took-a-near-number-for-an-untouched-cell.md)
+- [Withdrawing one area stranded the edits of another](withdrawal-stranded-another-areas-edits.md)
+
 ## Of 0.7.0
 
 - [A baseline of lost history lingered](a-baseline-of-lost-history-lingered.md)

@@ -8,4 +8,4 @@ It is no hard bound: an attempt whose reservation runs out can still lose.
 
 **Tests.** `HeatTest.aRaceEndsAfterFourLosses`. That class had pinned the 32, and seven losses with no reservation. Both now expect one after the fourth loss, which the old code does not make. The audit is unchanged.
 
-**Cost.** More updates on busy pages reserve. In the race's own trials 16 and 32 losses differed little, and the rule before it, which was stricter than this one, gave `swarm` a p99 of about a second in place of 0.2. `swarm` has not been timed with this change.
+**Cost.** More updates on busy pages reserve. In the race's own trials 16 and 32 losses differed little, and the rule before it, which was stricter than this one, gave `swarm` a p99 of about a second in place of 0.2. [A light `swarm`](../measurements/what-the-fixes-of-0-8-cost.md) is about 3 ms slower at the p99, and a heavy one has not been timed.

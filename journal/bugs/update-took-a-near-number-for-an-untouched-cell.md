@@ -13,7 +13,7 @@ A changed cell that is the old number with fewer digits, has an exponent, or has
 | Keep them plain, and refuse an exponent | An untouched sheet with a timestamp would be refused, against the promise |
 | Write long fractions as text too | `SUM` skips text without a word |
 
-**The tester's program expects the wrong thing.** `UpdateIgnoresAnEditOfANumber` edits the text `,,400012341234`, which needs the number to be plain. It now changes nothing in the file, and fails its own control. With the digits replaced wherever they stand, all three of its edits are stored.
+**The tester's program expects the wrong thing.** `UpdateIgnoresAnEditOfANumber` edits the text `,,400012341234`, which needs the number to be plain. It now changes nothing in the file, and fails its own control. With the digits replaced wherever they stand, all three of its edits are stored. An independent model tester ran that, and agreed.
 
 **Cost.** A sheet no longer has all digits of a fraction: `query --json` and `export` do. `SUM` skips numbers from 10^11. An edit from 10.26 to 10.3 needs an apostrophe. A file of 0.7.0 whose long numbers a spreadsheet has rounded is refused. Excel itself is still untried.
 

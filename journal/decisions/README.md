@@ -2,6 +2,16 @@
 
 Each begins by saying whether it still holds. A `.diff` beside one is a design that lost.
 
+## Of 0.8.0
+
+- [A group gets only its own roots](a-group-gets-its-own-roots.md)
+- [A mirror's log waits for its replicas](a-mirrors-log-waits-for-its-replicas.md)
+- [A plain put needs its body's read](a-plain-put-needs-a-read.md)
+- [A restore leaps past the take-overs that its backup cannot know](a-restore-leaps-past-take-overs.md)
+- [An edit names its objects' areas](an-edit-names-its-areas.md)
+- [An error is no answer](an-error-is-no-answer.md)
+- [What a commit undoes is recorded, and checked against the values](what-a-commit-undoes.md)
+
 ## Of 0.7.0
 
 - [A cheaper checkpoint, and a cold page in one wait](a-cheaper-checkpoint.md)

@@ -1,5 +1,11 @@
 # Checks and measurements
 
+## Of 0.8.0
+
+- [Independent review of the changed tests of 0.8](independent-review-of-the-changed-tests-of-0-8.md)
+- [Independent tests of 0.7.0, and of its fixes](independent-tests-of-0-8.md)
+- [What the fixes of 0.8.0 cost](what-the-fixes-of-0-8-cost.md)
+
 ## Of 0.7.0
 
 - [A frozen leader, and an update's hops](a-frozen-leader-and-an-updates-hops.md)
