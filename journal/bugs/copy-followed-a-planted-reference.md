@@ -10,6 +10,6 @@
 A table's entry counts only if the member names that table, and a member that names a table elsewhere stops the copy.
 A refusal in place of sharing would have let any group stop the firm's copies.
 
-**Cost.** A copy into an area shares such objects, where it duplicated them. Exports and programs still follow references with their own rights.
+**Cost.** A copy into an area shares such objects, where it duplicated them. Programs still follow references with their own rights, and [exports did](export-followed-a-planted-reference.md).
 
 **Test.** `AreaPlacementTest.copyIntoAnAreaTakesNothingThatAnAreaRefersToElsewhere`.

@@ -14,6 +14,8 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.Ref;
@@ -21,6 +23,7 @@ import dev.keelson.objects.Root;
 import dev.keelson.objects.Shared;
 import dev.keelson.objects.Table;
 import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.Write;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new object goes to the area that it is meant for, or nowhere. */
 class AreaPlacementTest extends AreaFixture {
@@ -279,30 +281,92 @@ class AreaPlacementTest extends AreaFixture {
     assertThat(seenBy(yard())).doesNotContain("classified");
   }
 
-  private static final class OtherShipWasExported extends RuntimeException {}
+  /** Has the group store, under an id of its own, what the firm has in another object. */
+  private void plant(long own, long model) {
+    byte[] bytes = connect(firm()).read(view -> Objects.requireNonNull(view.get(model)));
+    connect(yard())
+        .write(
+            tx -> {
+              Upkeep.bypass(tx);
+              Writer.load(tx, List.of(new Write(own, Write.Kind.BLIND, bytes)));
+            });
+  }
+
+  private Ref<Ship> ferryWith(List<Ref<Part>> parts) {
+    Ref<Ship> ship = open(firm().withArea("ferry")).update(tx -> tx.create(new Ship(parts)));
+    open(firm()).write(tx -> tx.setRoot(Root.of("ferry", Ship.class), ship));
+    return ship;
+  }
+
+  private Run exportFerry(String... options) {
+    return keelson("export", exported(), "--force", "--root=ferry", List.of(options), cluster.at());
+  }
+
+  private Path exported() {
+    return scratch.resolve("ferry.jsonl");
+  }
 
   @Test
-  @ExpectedToFail(
-      value = "An export follows every reference that its user may read",
-      withExceptions = OtherShipWasExported.class)
   void exportOfARootTakesNothingOfAnotherAreaThatAGroupRefersTo() throws IOException {
     area("create", "navy");
-    Ref<Part> secret = partIn("navy", "classified");
     Ref<Part> own = partIn("ferry", "main");
-    Ref<Ship> ship = open(firm().withArea("ferry")).update(tx -> tx.create(new Ship(List.of(own))));
-    open(firm()).write(tx -> tx.setRoot(Root.of("ferry", Ship.class), ship));
-    Keelson db = open(firm());
-    Ref<Ship> model = db.update(tx -> tx.create(new Ship(List.of(own, secret))));
-    byte[] planted = db.raw().read(view -> Objects.requireNonNull(view.get(model.id())));
-    open(yard()).raw().write(tx -> tx.put(ship.id(), planted)); // A typed put would be denied.
-    Path file = scratch.resolve("ferry.jsonl");
+    var parts = List.of(own, partIn("navy", "classified"), partIn("", "classified too"));
+    Ref<Ship> ship = ferryWith(List.of(own));
+    plant(ship.id(), open(firm()).update(tx -> tx.create(new Ship(parts))).id());
 
-    keelson("export", file, "--root=ferry", cluster.at()).succeeds();
-
-    assertThat(Files.readString(file)).contains("main");
-    if (Files.readString(file).contains("classified")) {
-      throw new OtherShipWasExported();
+    for (Run run : List.of(exportFerry("--type=Part", "--csv"), exportFerry())) {
+      run.succeeds();
+      assertThat(run.err()).contains("--follow 'navy'", "--follow ''");
     }
+
+    assertThat(Files.readString(exported()))
+        .contains("main")
+        .doesNotContain("classified", "deleted");
+  }
+
+  @Test
+  void exportTakesWhatEveryoneMayReadAndTheAreasThatItIsToldToFollow() throws IOException {
+    area("create", "catalogue");
+    area("grant", "catalogue", "everyone", "read");
+    Ref<Part> gone = partIn("", "gone");
+    ferryWith(List.of(partIn("catalogue", "DN50"), partIn("", "customer"), gone));
+    open(firm()).write(tx -> tx.delete(gone));
+
+    exportFerry().succeeds();
+    assertThat(Files.readString(exported())).contains("DN50", "deleted").doesNotContain("customer");
+    String bob = "--credentials=" + yard().credentials();
+    keelson("export", exported(), "--force", "--root=ferry", cluster.at().getFirst(), bob)
+        .succeeds();
+    assertThat(Files.readString(exported())).contains("DN50");
+
+    exportFerry("--follow=").succeeds();
+    assertThat(Files.readString(exported())).contains("DN50", "customer");
+    keelson("import", exported(), "--replace-roots", cluster.at()).succeeds();
+  }
+
+  @Test
+  void toolsBelieveNoTableOfAGroupAboutAnotherShip() throws IOException {
+    area("create", "navy");
+    Keelson navy = open(firm().withArea("navy"));
+    Table<Part> secrets = navy.update(tx -> tx.createTable(Part.class));
+    Ref<Part> secret = navy.update(tx -> secrets.create(tx, new Part("classified")));
+    Ref<Part> entries = partIn("ferry", "takes the definition");
+    Ref<Part> member = partIn("ferry", "takes the mark");
+    Ref<Part> pointer = partIn("ferry", "takes a reference");
+    ferryWith(List.of(entries, member));
+    record Deck(Table<Part> parts) {}
+    plant(entries.id(), secrets.id());
+    plant(member.id(), navy.update(tx -> secrets.create(tx, new Part("marked"))).id());
+    plant(pointer.id(), navy.update(tx -> tx.create(new Deck(secrets))).id());
+    assertThat(keelson("query", secrets.id(), cluster.at()).succeeds()).contains("classified");
+
+    Run export = exportFerry();
+
+    export.succeeds();
+    assertThat(export.err()).contains("--follow 'navy'");
+    assertThat(Files.readString(exported())).doesNotContain("classified", "" + secret.id());
+    assertThat(keelson("query", entries.id(), cluster.at()).out()).doesNotContain("classified");
+    keelson("query", pointer.id(), "parts", cluster.at()).failsWith("leads out of its area");
   }
 
   @Test

@@ -43,11 +43,12 @@ public record Areas(List<Area> all) {
     }
 
     public Right rightOf(String group) {
+      return grantsFor(group).map(Grant::right).max(Comparator.naturalOrder()).orElse(Right.NONE);
+    }
+
+    private Stream<Grant> grantsFor(String group) {
       return grants.stream()
-          .filter(grant -> grant.group.equals(group) || grant.group.equals(EVERYONE))
-          .map(Grant::right)
-          .max(Comparator.naturalOrder())
-          .orElse(Right.NONE);
+          .filter(grant -> grant.group.equals(group) || grant.group.equals(EVERYONE));
     }
 
     /** What the group has been granted by name, whatever everyone has. */
@@ -122,15 +123,12 @@ public record Areas(List<Area> all) {
         Stream.concat(others, Stream.of(area)).sorted(Comparator.comparing(Area::name)).toList());
   }
 
-  /** Only the areas that the group may read, each with only that group's right. */
+  /** Only the areas that the group may read, each with only the grants that apply to it. */
   public Areas seenBy(String group) {
     return new Areas(
         all.stream()
             .filter(area -> area.rightOf(group) != Right.NONE)
-            .map(
-                area ->
-                    new Area(
-                        area.name, area.opened, List.of(new Grant(group, area.rightOf(group)))))
+            .map(area -> new Area(area.name, area.opened, area.grantsFor(group).toList()))
             .toList());
   }
 }

@@ -59,6 +59,11 @@ public final class Rights {
     return !isRestricted() || isIn(writable, page);
   }
 
+  public boolean mayEveryoneRead(int shard) {
+    return areas.named(areaOf(shard)).stream()
+        .anyMatch(area -> area.ownRightOf(Areas.EVERYONE) != Right.NONE);
+  }
+
   /** The areas that it may create objects in. */
   public List<String> writableAreas() {
     return areas.all().stream()

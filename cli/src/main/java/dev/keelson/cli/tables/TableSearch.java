@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.table.AreaBounds;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a table's members through its indexes, by keys that are given as text. */
 public final class TableSearch {
   private final ObjectView view;
+  private final long tableId;
   private final DocumentTable table;
   private final List<IndexSpec> indexes;
 
@@ -35,7 +38,13 @@ public final class TableSearch {
       if (!Document.isReference(value)) {
         throw new CommandException("Object %d has no reference in \"%s\".".formatted(id, field));
       }
-      id = Document.target(value);
+      long target = Document.target(value);
+      if (!AreaBounds.isSafe(view.raw(), id, target) && BaseView.mayRead(view.raw(), target)) {
+        throw new CommandException(
+            "The field \"%s\" of object %d leads out of its area, and a group may have stored that. If you mean object %d, begin there."
+                .formatted(field, id, target));
+      }
+      id = target;
     }
     if (!Membership.isDefinition(view.raw().get(id))) {
       throw new CommandException(
@@ -43,6 +52,7 @@ public final class TableSearch {
               .formatted(id, String.join(", ", fieldsWithReferences(documentOf(view, id)))));
     }
     this.view = view;
+    tableId = id;
     table = new DocumentTable(id);
     indexes =
         TableDefinition.read(view.raw(), id).ready().stream()
@@ -51,19 +61,19 @@ public final class TableSearch {
   }
 
   public Stream<Ref<Document>> all() {
-    return table.all(view);
+    return members(table.all(view));
   }
 
   /** The key has values for the first fields of an index. */
   public Stream<Ref<Document>> where(Map<String, String> key) {
     IndexSpec index = indexFor(key, Map.of());
-    return table.where(view, pathsOf(index), valuesOf(index, key));
+    return members(table.where(view, pathsOf(index), valuesOf(index, key)));
   }
 
   /** From one key up to another, which is left out. An empty key leaves that end open. */
   public Stream<Ref<Document>> range(Map<String, String> from, Map<String, String> to) {
     IndexSpec index = indexFor(from, to);
-    return table.range(view, pathsOf(index), endOf(index, from), endOf(index, to), false);
+    return members(table.range(view, pathsOf(index), endOf(index, from), endOf(index, to), false));
   }
 
   /**
@@ -88,8 +98,15 @@ public final class TableSearch {
                   corners.size(),
                   indexes));
     }
-    return table.intersecting(
-        view, fitting.getFirst(), corners.stream().map(text -> number(text, "a box")).toList());
+    return members(
+        table.intersecting(
+            view,
+            fitting.getFirst(),
+            corners.stream().map(text -> number(text, "a box")).toList()));
+  }
+
+  private Stream<Ref<Document>> members(Stream<Ref<Document>> entries) {
+    return entries.filter(entry -> AreaBounds.isMember(view.raw(), tableId, entry.id()));
   }
 
   private IndexSpec indexFor(Map<String, String> one, Map<String, String> other) {

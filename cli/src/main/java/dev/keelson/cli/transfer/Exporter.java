@@ -81,10 +81,10 @@ public final class Exporter {
       throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = selection.open(database)) {
-      long rows =
-          CsvTable.write(
-              new SelectedObjects(database, snapshot, selection, scratch, reporter), output);
-      return new Result(rows, 0, 0, 0, snapshot.commitNumber(), List.of());
+      var selected = new SelectedObjects(database, snapshot, selection, scratch, reporter);
+      List<String> omissions = selected.omissions(); // Later ones concern only an import.
+      long rows = CsvTable.write(selected, output);
+      return new Result(rows, 0, 0, 0, snapshot.commitNumber(), omissions);
     }
   }
 
@@ -144,7 +144,9 @@ public final class Exporter {
   private void writeDeleted(LineWriter writer, IdSet written, IdSet otherTypes, IdSet referenced) {
     referenced.forEach(
         id -> {
-          if (otherTypes.contains(id) || !BaseView.mayRead(snapshot, id)) {
+          if (otherTypes.contains(id)
+              || selected.isWithheld(id)
+              || !BaseView.mayRead(snapshot, id)) {
             leftOut++;
           } else if (!written.contains(id)) {
             try {

@@ -30,6 +30,20 @@ final class Omissions {
             "This file cannot be imported: its roots do not fit the one transaction that must set them. To move the database, use a backup.");
   }
 
+  static List<String> ofAreas(Map<String, Long> objectsByArea) {
+    return objectsByArea.entrySet().stream()
+        .map(
+            area ->
+                "Left out: objects %s (%,d), which an object of another area refers to. A group may have stored those ids. If they belong in the file, give --follow '%s'."
+                    .formatted(
+                        area.getKey().isEmpty()
+                            ? "outside all areas"
+                            : "of the area " + area.getKey(),
+                        area.getValue(),
+                        area.getKey()))
+        .toList();
+  }
+
   static List<String> ofTable(long id, TableDefinition table) {
     return table.indexes().stream()
         .filter(index -> index.state() == State.BUILDING || index.state() == State.SWEEPING)

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a selection picks from a snapshot. It can be gone through more than once. */
@@ -39,6 +40,7 @@ final class SelectedObjects {
   private final Selection selection;
   private final Reporter reporter;
   private final Consumer<Snapshot.Visitor> candidates;
+  private final LongPredicate withheld;
   private final Map<String, Long> roots;
   private final TreeSet<String> otherTypes = new TreeSet<>();
   private final Set<String> omissions = new LinkedHashSet<>();
@@ -72,6 +74,7 @@ final class SelectedObjects {
               journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
             }
           });
+      withheld = _ -> false;
       candidates =
           visitor ->
               snapshot.scan(
@@ -88,8 +91,17 @@ final class SelectedObjects {
             "There is no root \"" + root + "\". `keelson roots` lists the roots.");
       }
       roots = Map.of(root, id.getAsLong());
-      candidates = new Reachable(snapshot, id.getAsLong(), scratch, reporter)::scan;
+      var reachable =
+          new Reachable(snapshot, id.getAsLong(), selection.followedAreas(), scratch, reporter);
+      candidates = reachable::scan;
+      withheld = reachable::isWithheld;
+      omissions.addAll(reachable.omissions());
     }
+  }
+
+  /** See {@link Reachable#isWithheld}. */
+  boolean isWithheld(long id) {
+    return withheld.test(id);
   }
 
   boolean isAll() {

@@ -53,6 +53,13 @@ public final class ExportCommand extends Subcommand {
       description = "Only this root and what it leads to.")
   private @Nullable String root;
 
+  @Option(
+      names = "--follow",
+      paramLabel = "AREA",
+      description =
+          "With --root, also follow references from other areas into this one. '' is outside all areas. It may be repeated.")
+  private Set<String> followedAreas = new LinkedHashSet<>();
+
   @Option(names = "--type", paramLabel = "NAME", description = "Only the objects of this type.")
   private @Nullable String type;
 
@@ -152,7 +159,11 @@ public final class ExportCommand extends Subcommand {
       UnfinishedRestore.refuse(database);
       var selection =
           new Selection(
-              root, type, at == null ? null : at.commitIn(database.history()), withoutAlternatives);
+              root,
+              type,
+              at == null ? null : at.commitIn(database.history()),
+              withoutAlternatives,
+              followedAreas);
       return csv
           ? Exporter.csv(database, selection, csvWriter(output), transfer.scratch, reporter)
           : Exporter.run(database, selection, output, transfer.scratch, reporter);

@@ -132,7 +132,7 @@ final class Originals {
           .forEachMember(
               id,
               member -> {
-                if (follows(id, member) || Membership.tableOf(view.get(member)) == id) {
+                if (AreaBounds.isMember(view, id, member)) {
                   meet(member);
                 }
               });
@@ -149,12 +149,9 @@ final class Originals {
   }
 
   private boolean follows(long holder, long target) {
-    if (destination.isEmpty()) {
-      return true;
-    }
-    String from = BaseView.areaOf(view, holder);
-    String to = BaseView.areaOf(view, target);
-    return from.isEmpty() || to.equals(from) || to.equals(destination);
+    return destination.isEmpty()
+        || AreaBounds.isWithin(view, holder, target)
+        || BaseView.areaOf(view, target).equals(destination);
   }
 
   LongStream membersOf(long set) {

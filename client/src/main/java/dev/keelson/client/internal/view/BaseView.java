@@ -127,6 +127,11 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     return view instanceof BaseView own ? own.cache.rights().areaOf(Ids.shard(id)) : Rights.NO_AREA;
   }
 
+  /** Whether an object is in an area that is granted to everyone. */
+  public static boolean mayEveryoneRead(View view, long id) {
+    return view instanceof BaseView own && own.cache.rights().mayEveryoneRead(Ids.shard(id));
+  }
+
   /** Whether the client of one of the library's views may read this object. */
   public static boolean mayRead(View view, long id) {
     return !(view instanceof BaseView own) || own.cache.rights().mayRead(Ids.page(id));
