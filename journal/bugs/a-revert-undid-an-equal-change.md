@@ -8,7 +8,7 @@
 
 **Fix.** A revert goes through the later versions of its objects, and any write of the field that is in force is a conflict. A write that changes no field counts for all of them. It also reads the later commits that wrote the same roots or nodes. An undo asks the log about an object that has been written since.
 
-**Left open.** An undo compares roots and entries by value, and a revert misses a key that a split has moved. Following a key through every split takes a round trip for each, and the checkers of the simulation and the audit would need the new rule too.
+**Left open at first,** and [fixed later](an-undo-took-back-an-entry-that-was-set-again.md): an undo compared roots and entries by value, and a revert missed a key that a split had moved.
 
 **Cost.** Those reads. An undo that used to work after a value was put back by hand is refused until those writes are undone.
 

@@ -10,6 +10,6 @@ A model review listed these limits as bugs. Each was thought through, and nothin
 
 Two more are what the caller asks for. Undoing a creation deletes the object, and leaves later references dangling as any deletion does, unless `restrict()` declares them. No index of other references exists.
 And an undo takes back one addition to a sum, since nothing tells it that a later one was meant as a correction.
-An undo also goes by values. So it takes a member out of a set although a colleague has added it again since, which changed nothing.
+An undo also takes a member out of a set although a colleague has added it again while it was there, since that wrote nothing.
 
 A session's file has since been [carried across a restore](../bugs/a-session-file-died-in-a-restore.md).

@@ -4,6 +4,7 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
@@ -305,22 +306,26 @@ class RevertTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An undo compares entries by value", withExceptions = WorkUndone.class)
   void anUndoLeavesAnEntryThatAColleagueHasRemovedAndAddedAgain() {
     RefSet<Part> set = ann.update(tx -> tx.createSet(Part.class));
     long commit = script.write(tx -> set.add(tx, parts.get(0)));
     ann.write(tx -> set.remove(tx, parts.get(0)));
     ann.write(tx -> set.add(tx, parts.get(0)));
 
-    keelson("undo", commit, cluster);
-
-    if (!ann.<Boolean>read(view -> set.contains(view, parts.get(0)))) {
-      throw new WorkUndone();
-    }
+    keelson("undo", commit, cluster).failsWith("Changed since");
+    assertThat(ann.<Boolean>read(view -> set.contains(view, parts.get(0)))).isTrue();
   }
 
-  static final class WorkUndone extends AssertionError {
-    private static final long serialVersionUID = 1;
+  @Test
+  void aRevertSeesLaterWorkOnAKeyThatSplitsHaveMoved() {
+    Index<Integer, Part> index = ann.update(tx -> tx.createIndex(Integer.class, Part.class));
+    ann.write(tx -> IntStream.range(0, 100).forEach(key -> index.put(tx, key, parts.get(0))));
+    script.write(tx -> index.put(tx, 9000, parts.get(1)));
+    ann.write(tx -> IntStream.range(100, 500).forEach(key -> index.put(tx, key, parts.get(0))));
+    ann.write(tx -> index.remove(tx, 9000));
+    ann.write(tx -> index.put(tx, 9000, parts.get(1)));
+
+    revert("--apply").failsWith("key 9000");
   }
 
   @Test

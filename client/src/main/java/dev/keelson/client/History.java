@@ -177,9 +177,9 @@ public interface History {
    * correction.
    *
    * <p>A commit is taken back only once, by an undo or a revert, unless that has been undone in
-   * turn. A later change of one of its objects is in the way until it is undone, even if others
-   * restored the same value. Where the present values cannot show either, the log is read from the
-   * commit on.
+   * turn. A later change of one of its objects, roots or entries is in the way until it is undone,
+   * even if others restored the same value. Where the present values cannot show either, the log is
+   * read from the commit on.
    *
    * <p>A program without {@code keelson-objects} cannot undo an addition to a sum.
    *

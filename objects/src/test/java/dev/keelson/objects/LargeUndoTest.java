@@ -202,6 +202,12 @@ class LargeUndoTest {
             .toList();
     assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
     thereAndBack.reversed().forEach(db.history()::undo);
+    List<Long> addedAndRemoved =
+        List.of(
+            colleague.write(tx -> register.put(tx, "D-7", kept)),
+            colleague.write(tx -> register.remove(tx, "D-7")));
+    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+    addedAndRemoved.reversed().forEach(db.history()::undo);
     long newest = db.history().newest();
     for (long claimed : List.of(kept.id(), register.id(), count.id())) {
       colleague.raw().claim("deck", Duration.ofDays(1), claimed);

@@ -53,6 +53,7 @@ class SessionPropertyTest {
 
   private final Map<String, Made> edits = new LinkedHashMap<>();
   private final List<Committed> commits = new ArrayList<>();
+  private final UndoModel log = new UndoModel();
   private final Set<Long> saves = new HashSet<>();
   private final Set<Long> pipes = new HashSet<>();
   private ShipModel committed = new ShipModel();
@@ -122,8 +123,10 @@ class SessionPropertyTest {
       return;
     }
     Committed undone = commits.reversed().get(random.nextInt(Math.min(6, commits.size())));
-    if (committed.copy().undo(undone.before, undone.after)) {
-      onCommit(bob.history().undo(undone.number), model -> model.undo(undone.before, undone.after));
+    if (log.allows(undone.number) && committed.copy().undo(undone.before, undone.after)) {
+      long number = bob.history().undo(undone.number);
+      onCommit(number, model -> model.undo(undone.before, undone.after));
+      log.onUndo(number, undone.number);
     } else {
       assertThatThrownBy(() -> bob.history().undo(undone.number))
           .isInstanceOf(UndoRefusedException.class);
@@ -233,6 +236,7 @@ class SessionPropertyTest {
       assertSame(committed, before);
     } else {
       commits.add(new Committed(number, before, committed));
+      log.onWork(number, committed.changedSince(before));
     }
   }
 

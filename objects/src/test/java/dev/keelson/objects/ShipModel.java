@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import static dev.keelson.objects.UndoModel.changed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.internal.index.StoredSums;
@@ -75,20 +76,25 @@ final class ShipModel {
   final NavigableMap<Long, Long> members = new TreeMap<>();
   long sum;
 
-  /** The commits that changed the sum and are undone, by the states after them. */
-  final Set<ShipModel> undone = new HashSet<>();
-
   ShipModel copy() {
     ShipModel copy = new ShipModel();
     copy.bores.putAll(bores);
     copy.index.putAll(index);
     copy.members.putAll(members);
     copy.sum = sum;
-    copy.undone.addAll(undone);
     return copy;
   }
 
-  /** Reverses a commit if the rules allow it, and tells whether they do. */
+  /** The pipes, keys and members that differ. */
+  Set<?> changedSince(ShipModel before) {
+    Set<String> names = new HashSet<>();
+    changed(before.bores, bores).forEach(id -> names.add("pipe " + id));
+    changed(before.index, index).forEach(key -> names.add("key " + key));
+    changed(before.members, members).forEach(id -> names.add("member " + id));
+    return names;
+  }
+
+  /** Reverses a commit if the values allow it, and tells whether they do. */
   boolean undo(ShipModel before, ShipModel after) {
     if (!stands(bores, before.bores, after.bores)
         || !stands(index, before.index, after.index)
@@ -98,14 +104,6 @@ final class ShipModel {
     revert(bores, before.bores, after.bores);
     revert(index, before.index, after.index);
     revert(members, before.members, after.members);
-    if (before.sum != after.sum) {
-      if (!undone.add(after)
-          || !before.undone.stream()
-              .allMatch(one -> after.undone.contains(one) || undone.add(one))) {
-        return false;
-      }
-      undone.removeIf(one -> after.undone.contains(one) && !before.undone.contains(one));
-    }
     sum -= after.sum - before.sum;
     return true;
   }
@@ -179,13 +177,6 @@ final class ShipModel {
             calls.add(amount);
           };
     };
-  }
-
-  private static <K, V> Set<K> changed(Map<K, V> before, Map<K, V> after) {
-    Set<K> keys = new HashSet<>(before.keySet());
-    keys.addAll(after.keySet());
-    keys.removeIf(key -> Objects.equals(before.get(key), after.get(key)));
-    return keys;
   }
 
   private static <K, V> boolean stands(Map<K, V> now, Map<K, V> before, Map<K, V> after) {

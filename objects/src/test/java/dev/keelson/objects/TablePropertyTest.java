@@ -23,7 +23,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +55,7 @@ class TablePropertyTest {
   private final List<Done> commits = new ArrayList<>();
   private Map<Ref<Part>, Part> committed = new LinkedHashMap<>();
   private Map<Ref<Part>, Part> pending = committed;
+  private final UndoModel log = new UndoModel();
   private int refusals;
 
   /** By commit, what a merge or an undo of one did with the alternative itself. */
@@ -140,17 +140,18 @@ class TablePropertyTest {
       return;
     }
     Done done = commits.get(Math.max(0, commits.size() - random.nextInt(1, 5)));
-    Set<Ref<Part>> changed = new LinkedHashSet<>(done.before.keySet());
-    changed.addAll(done.after.keySet());
-    changed.removeIf(ref -> Objects.equals(done.before.get(ref), done.after.get(ref)));
+    Set<Ref<Part>> changed = UndoModel.changed(done.before, done.after);
     pending = new LinkedHashMap<>(committed);
     changed.forEach(ref -> pending.compute(ref, (_, _) -> done.before.get(ref)));
     Merge merge = merges.get(done.commit);
     if (isValid(pending)
+        && log.allows(done.commit)
         && (merge == null || returned.contains(merge.alternative) == merge.isUndone)
         && changed.stream()
             .allMatch(ref -> Objects.equals(done.after.get(ref), committed.get(ref)))) {
-      commit(() -> db.history().undo(done.commit));
+      long number = db.history().undo(done.commit);
+      commit(() -> number);
+      log.onUndo(number, done.commit);
       if (merge != null) {
         merges.put(commits.getLast().commit, new Merge(merge.alternative, !merge.isUndone));
         if (!returned.remove(merge.alternative)) {
@@ -167,6 +168,7 @@ class TablePropertyTest {
     long[] number = {0};
     if (isAccepted(() -> number[0] = call.getAsLong()) && number[0] != 0) {
       commits.add(new Done(number[0], committed, pending));
+      log.onWork(number[0], UndoModel.changed(committed, pending));
       committed = pending;
     }
   }

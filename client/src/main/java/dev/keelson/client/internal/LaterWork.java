@@ -3,6 +3,8 @@ package dev.keelson.client.internal;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.undo.InForce;
+import dev.keelson.client.internal.undo.LaterLinks;
+import dev.keelson.client.internal.undo.Link;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.undo.UndoEvidence;
 import dev.keelson.client.internal.undo.UndoLog;
@@ -10,9 +12,9 @@ import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastWrites;
 import dev.keelson.protocol.CommitRecord;
-import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ final class LaterWork implements Undo.LogCheck {
   private final long[] ids;
   private final UndoEvidence evidence;
   private final UndoLog log;
+  private final LaterLinks links;
 
   /** The later commits that wrote any of the same objects, and which ones. */
   private final Map<Long, long[]> writers = new TreeMap<>();
@@ -42,6 +45,7 @@ final class LaterWork implements Undo.LogCheck {
     ids = Arrays.stream(ClientHistory.changedBy(record)).sorted().toArray();
     evidence = ClientHistory.evidence(reads);
     log = new UndoLog(new CommitLogReader(reads), evidence, commit - 1, this::note);
+    links = new LaterLinks(reads);
   }
 
   /** The parts of the commit's undo, if that has begun and not ended. */
@@ -76,7 +80,7 @@ final class LaterWork implements Undo.LogCheck {
             });
     writers.forEach(
         (later, written) -> {
-          if (state.contains(later) && state.undoesOf(later).kind() == Undoes.Kind.NOTHING) {
+          if (state.isWork(later)) {
             Arrays.stream(written)
                 .filter(id -> wanted.contains(id) && !inTheWay.contains(id))
                 .forEach(id -> writes.ask(later, id));
@@ -85,6 +89,34 @@ final class LaterWork implements Undo.LogCheck {
     writes.finish();
     if (!inTheWay.isEmpty()) {
       throw new UndoRefusedException(commit, List.copyOf(inTheWay), List.of());
+    }
+  }
+
+  @Override
+  public void checkLinks(Map<Link, Long> left) {
+    Set<Long> changers = left.isEmpty() ? Set.of() : changersOf(left.keySet());
+    if (!changers.isEmpty()) {
+      catchUp();
+      links.check(commit, left, log.about(changers, List.of()), id -> false);
+    }
+  }
+
+  private Set<Long> changersOf(Set<Link> wanted) {
+    for (long start = commit; ; ) {
+      Map<Link, Long> starts = new HashMap<>();
+      for (Link link : wanted) {
+        starts.put(link, start);
+      }
+      try {
+        links.read(starts, reads.newest());
+        return links.changersOf(starts);
+      } catch (SnapshotTooOldException e) {
+        long horizon = hasBegun ? new CommitLogReader(reads).oldest() : start;
+        if (horizon <= start) {
+          throw e;
+        }
+        start = horizon;
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.InForce;
 import dev.keelson.client.internal.undo.LaterLinks;
+import dev.keelson.client.internal.undo.Link;
 import dev.keelson.client.internal.undo.SumNotes;
 import dev.keelson.client.internal.undo.UndoEvidence;
 import dev.keelson.client.internal.undo.UndoLog;
@@ -31,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +141,11 @@ public final class Revert {
   public final class Plan {
     private final Set<Long> kept;
     private final InForce state;
+
+    /** The state once it has been applied. */
+    private final InForce then;
+
+    private final Set<Long> holdersOfLinks;
     private final List<Long> undone;
     private final Map<Long, Step> steps = new TreeMap<>();
     private final List<Step> newestFirst;
@@ -163,14 +170,17 @@ public final class Revert {
 
       List<Long> asked = new ArrayList<>(ofAuthor);
       asked.addAll(tellOfWrites());
-      List<Long> ofLinks = othersThatWroteItsLinks();
-      links.read(ofLinks);
-      asked.addAll(ofLinks);
-      InForce then = log.about(asked, ofAuthor);
+      Map<Link, Long> firstChanges = new HashMap<>();
+      for (Step step : newestFirst) {
+        step.undo().linksAsLeft().keySet().forEach(link -> firstChanges.put(link, step.commit()));
+      }
+      holdersOfLinks = links.read(firstChanges, present);
+      asked.addAll(links.changersOf(firstChanges));
+      then = log.about(asked, ofAuthor);
       if (!commits.isEmpty()) {
         then.add(present + 1, undoes());
       }
-      checkNoneStaysInForce(then);
+      checkNoneStaysInForce();
       cancelled = then.cancelledAfter(start);
       references.findHolders(newestFirst, present);
     }
@@ -226,7 +236,7 @@ public final class Revert {
       tx.prefetch(newestFirst.stream().flatMapToLong(step -> step.undo().written()).toArray());
       Set<Long> tidied = new HashSet<>(references.absentOfCreated(tx, newestFirst));
       for (Step step : newestFirst) {
-        links.check(step.commit(), step.undo(), later -> fateOf(later) == Fate.STANDS);
+        links.check(step.commit(), step.undo().linksAsLeft(), then, tidied::contains);
       }
       SumNotes notes = new SumNotes(tx);
       newestFirst.forEach(
@@ -262,21 +272,11 @@ public final class Revert {
 
     /** Any undo of its commits, and any later write that matters, changes one of these. */
     private LongStream decisive() {
-      return LongStream.concat(
-          objects.stream().mapToLong(id -> id),
-          newestFirst.stream()
-              .flatMap(step -> step.undo().sumsAddedTo().stream())
-              .mapToLong(id -> id));
-    }
-
-    private List<Long> othersThatWroteItsLinks() {
-      Set<Long> holders = new HashSet<>();
-      newestFirst.forEach(step -> holders.addAll(step.undo().holdersOfLinks()));
-      return writers.entrySet().stream()
-          .filter(each -> !steps.containsKey(each.getKey()))
-          .filter(each -> Arrays.stream(each.getValue()).anyMatch(holders::contains))
-          .map(Map.Entry::getKey)
-          .toList();
+      return Stream.of(
+              objects.stream(),
+              holdersOfLinks.stream(),
+              newestFirst.stream().flatMap(step -> step.undo().sumsAddedTo().stream()))
+          .flatMapToLong(ids -> ids.mapToLong(id -> id));
     }
 
     /** Returns all the commits that wrote its objects. */
@@ -322,7 +322,7 @@ public final class Revert {
     }
 
     /** Of the commits that one of the author's put back, a colleague may have undone only some. */
-    private void checkNoneStaysInForce(InForce then) {
+    private void checkNoneStaysInForce() {
       for (long commit : ofAuthor) {
         if (kept.isEmpty() && then.wholeOf(commit) == 0 && then.keepsAnyInForce(commit)) {
           state.checkMayUndo(commit, List.of());

@@ -341,7 +341,7 @@ final class UndoCall {
     Consumer<Tx> objects = bodyFor(changes, id -> false);
     return tx -> {
       if (!created.isEmpty()) {
-        links.revertLinksTo(tx, created::contains);
+        links.revertLinksTo(tx, created::contains, later);
       }
       objects.accept(tx);
     };

@@ -75,7 +75,7 @@ public final class Node {
   }
 
   /** The child where this key is or would be. */
-  int childFor(Object key) {
+  public int childFor(Object key) {
     int position = search(key);
     return position < 0 ? -position - 2 : position;
   }

@@ -40,6 +40,11 @@ public final class InForce {
     return !outOfForce.contains(commit);
   }
 
+  /** Whether a commit is in force, and takes nothing back. */
+  public boolean isWork(long commit) {
+    return contains(commit) && undoesOf(commit).kind() == Kind.NOTHING;
+  }
+
   /** What a commit has taken back. */
   public Undoes undoesOf(long commit) {
     return reversals.get(commit) instanceof Reversal one ? one.undoes : Undoes.NOTHING;
@@ -120,11 +125,7 @@ public final class InForce {
   public boolean keepsAnyInForce(long commit) {
     return contains(commit)
         && flipsOf(commit).entrySet().stream()
-            .anyMatch(
-                flip ->
-                    flip.getValue()
-                        && contains(flip.getKey())
-                        && undoesOf(flip.getKey()).kind() == Kind.NOTHING);
+            .anyMatch(flip -> flip.getValue() && isWork(flip.getKey()));
   }
 
   /**

@@ -5,7 +5,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
 
 /** A place that leads to an object: a root, or a key of an index or a set. */
-sealed interface Link {
+public sealed interface Link {
   /** The id of that object, or 0. */
   long targetIn(View view);
 

@@ -54,13 +54,10 @@ final class NetEffect {
     }
   }
 
-  record LinkWrite(long commit, Link link, long target) {}
-
   /** Ordinary objects, with the fingerprints of their values. */
   final Map<Long, Course<ByteBuffer>> objects = new HashMap<>();
 
   final Map<Link, Course<Long>> links = new HashMap<>();
-  final List<LinkWrite> linkWrites = new ArrayList<>();
 
   /** What was added to each sum. A sum that comes or goes counts with its total. */
   final Map<Long, Long> sums = new HashMap<>();
@@ -204,7 +201,6 @@ final class NetEffect {
 
   private void addLink(Link link, long before, long after) {
     if (before != after) {
-      linkWrites.add(new LinkWrite(current, link, after));
       Course<Long> course = links.computeIfAbsent(link, unused -> new Course<>(current, before));
       course.last = current;
       course.after = after;

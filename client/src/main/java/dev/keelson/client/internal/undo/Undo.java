@@ -59,6 +59,13 @@ public final class Undo {
      * @param noted as {@link #sumsThatNoteIt} gives them
      */
     void check(List<Long> objects, List<Long> sums, List<Long> noted);
+
+    /**
+     * Refuses if a later commit in force has changed any of these roots and entries.
+     *
+     * @param left what the commit made each lead to
+     */
+    void checkLinks(Map<Link, Long> left);
   }
 
   private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
@@ -66,7 +73,6 @@ public final class Undo {
   private final long commit;
   private final long[] ids;
   private final List<RootChange> roots = new ArrayList<>();
-  private final List<Long> holdersOfLinks = new ArrayList<>();
   private final TableChanges tables;
   private final List<History.Change> objects = new ArrayList<>();
 
@@ -104,12 +110,10 @@ public final class Undo {
     List<History.Change> ofTables = new ArrayList<>();
     for (History.Change change : changes) {
       if (!BaseView.isObject(change.id())) {
-        holdersOfLinks.add(change.id());
         addRoots(rootsIn(change.before()), rootsIn(change.after()));
       } else if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
         ofTables.add(change);
       } else if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
-        holdersOfLinks.add(change.id());
         nodes.add(change);
       } else {
         (isOfSum(change) ? sums : objects).add(change);
@@ -227,7 +231,7 @@ public final class Undo {
   }
 
   /** The roots and entries that the commit changed, each with what it then led to, or 0. */
-  Map<Link, Long> linksAsLeft() {
+  public Map<Link, Long> linksAsLeft() {
     Map<Link, Long> links = new LinkedHashMap<>();
     roots.forEach(root -> links.put(new Link.Root(root.name), orZero(root.after)));
     for (EntryDifference each : indexes) {
@@ -236,9 +240,35 @@ public final class Undo {
     return links;
   }
 
-  /** The buckets of roots and the nodes of indexes and sets that the commit wrote. */
-  public List<Long> holdersOfLinks() {
-    return holdersOfLinks;
+  /**
+   * Those of them that lead to these targets, and whose bucket or leaf has been written since the
+   * commit. Comes before any write.
+   */
+  private Map<Link, Long> rewrittenLinks(Tx tx, LongPredicate targets) {
+    Map<Link, Long> links = new LinkedHashMap<>();
+    for (RootChange root : roots) {
+      if (targets.test(orZero(root.after))
+          && tx.storedVersion(Roots.bucketOf(root.name)) > commit) {
+        links.put(new Link.Root(root.name), orZero(root.after));
+      }
+    }
+    for (EntryDifference each : indexes) {
+      NavigableMap<Object, Long> after = entriesLeadingTo(targets, each);
+      if (!after.isEmpty() && tx.get(each.index.root()) != null) {
+        Tree tree = new Tree(tx, each.index);
+        tree.prefetchLeaves(after.keySet());
+        after.keySet().removeIf(key -> tx.storedVersion(tree.leafFor(key).id()) <= commit);
+        after.forEach((key, id) -> links.put(new Link.Key(each.index, key), id));
+      }
+    }
+    return links;
+  }
+
+  private static NavigableMap<Object, Long> entriesLeadingTo(
+      LongPredicate targets, EntryDifference difference) {
+    NavigableMap<Object, Long> after = new TreeMap<>(difference.after());
+    after.values().removeIf(id -> !targets.test(id));
+    return after;
   }
 
   private static long orZero(@Nullable Long id) {
@@ -251,11 +281,13 @@ public final class Undo {
   }
 
   /** Puts back only the roots and entries that the commit made lead to these objects. */
-  public void revertLinksTo(Tx tx, LongPredicate targets) {
+  public void revertLinksTo(Tx tx, LongPredicate targets, LogCheck log) {
     forgetChanged();
+    Map<Link, Long> rewritten = rewrittenLinks(tx, targets);
     revertRoots(tx, targets);
     indexes.forEach(difference -> revertEntries(tx, difference, targets, id -> false));
     checkNoneChanged();
+    log.checkLinks(rewritten);
   }
 
   /** Leaves out what {@link #revertLinksTo} puts back in another transaction. */
@@ -290,11 +322,13 @@ public final class Undo {
         ordinaryObjects().filter(id -> tx.storedVersion(id) != commit).boxed().toList();
     boolean isInForce = rewritten.isEmpty() && showsNoUndo(tx);
     List<Long> noted = sumsThatNoteIt(tx);
+    Map<Link, Long> links = rewrittenLinks(tx, linksLeft);
     objects.forEach(change -> revert(tx, change));
     revertStructures(tx, id -> false);
     if (!isInForce) {
       log.check(rewritten, sumsAddedTo(), noted);
     }
+    log.checkLinks(links);
     SumNotes notes = new SumNotes(tx);
     revertAdditions(tx, notes);
     notes.write();
@@ -433,8 +467,7 @@ public final class Undo {
       changedObjects.add(index.root());
       return false;
     }
-    NavigableMap<Object, Long> after = new TreeMap<>(difference.after());
-    after.values().removeIf(id -> !targets.test(id));
+    NavigableMap<Object, Long> after = entriesLeadingTo(targets, difference);
     Tree tree = new Tree(tx, index);
     tree.prefetchLeaves(after.keySet());
     after

@@ -25,9 +25,12 @@ public final class PastWrites {
 
   private record At(long id, long commit) {}
 
+  /** Asks for an object's versions as of two commits. */
+  private record Question(long id, long before, long commit) {}
+
   private final PastReads reads;
   private final Visitor visitor;
-  private final List<At> waiting = new ArrayList<>();
+  private final List<Question> waiting = new ArrayList<>();
 
   /** The visitor is told in the order of asking, and of the last ones only by {@link #finish}. */
   public PastWrites(PastReads reads, Visitor visitor) {
@@ -36,7 +39,16 @@ public final class PastWrites {
   }
 
   public void ask(long commit, long id) {
-    waiting.add(new At(id, commit));
+    add(new Question(id, commit - 1, commit));
+  }
+
+  /** Asks only for the version as of a commit, which the visitor is given twice. */
+  public void askOnlyAfter(long commit, long id) {
+    add(new Question(id, commit, commit));
+  }
+
+  private void add(Question question) {
+    waiting.add(question);
     if (waiting.size() == AT_ONCE) {
       finish();
     }
@@ -50,12 +62,12 @@ public final class PastWrites {
     for (Version version : fetch()) {
       found.computeIfAbsent(version.id(), id -> new TreeMap<>()).put(version.number(), version);
     }
-    for (At write : waiting) {
+    for (Question write : waiting) {
       TreeMap<Long, Version> versions = found.getOrDefault(write.id, new TreeMap<>());
       visitor.accept(
           write.commit,
           write.id,
-          copyAt(versions, write.id, write.commit - 1),
+          copyAt(versions, write.id, write.before),
           copyAt(versions, write.id, write.commit));
     }
     waiting.clear();
@@ -64,8 +76,8 @@ public final class PastWrites {
   private List<Version> fetch() {
     TreeSet<At> wanted =
         new TreeSet<>(Comparator.comparingLong(At::id).thenComparingLong(at -> -at.commit));
-    wanted.addAll(waiting);
-    waiting.forEach(write -> wanted.add(new At(write.id, write.commit - 1)));
+    waiting.forEach(write -> wanted.add(new At(write.id, write.commit)));
+    waiting.forEach(write -> wanted.add(new At(write.id, write.before)));
     long[] numbers = wanted.stream().mapToLong(At::commit).toArray();
     var request =
         new Request.VersionsAt(

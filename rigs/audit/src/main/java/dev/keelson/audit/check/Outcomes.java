@@ -232,7 +232,7 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
           during(end)
               .anyMatch(
                   commit ->
-                      !replay.isUnchanged(steps, commit)
+                      !replay.isUnchanged(last.at(), commit)
                           || !model
                               .constraintsBrokenBy(model.effectOf(steps, commit), commit)
                               .isEmpty()),

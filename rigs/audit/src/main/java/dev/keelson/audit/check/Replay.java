@@ -40,6 +40,9 @@ final class Replay {
   /** By time, the highest commit that may have been sent. */
   private final NavigableMap<Long, Long> sent = new TreeMap<>();
 
+  /** For each undo, the commit that it took back. */
+  private final NavigableMap<Long, Long> undos = new TreeMap<>();
+
   private final Set<String> savedEdits = new HashSet<>();
   private final Set<String> cancelledSaves = new HashSet<>();
   private final Recording recording;
@@ -48,7 +51,7 @@ final class Replay {
   Replay(Recording recording, Verdict verdict) {
     this.recording = recording;
     this.verdict = verdict;
-    Map<String, Attempt> undos =
+    Map<String, Attempt> undoCalls =
         recording.all(Attempt.class).stream()
             .filter(attempt -> attempt.kind() == Kind.UNDO)
             .collect(Collectors.toMap(undo -> UNDO + undo.at(), undo -> undo));
@@ -61,7 +64,7 @@ final class Replay {
       log.put(commit.number(), commit);
       String lastLine = commit.message().substring(commit.message().lastIndexOf('\n') + 1);
       Attempt maker =
-          lastLine.startsWith(UNDO) ? undos.get(lastLine) : recording.attempts.get(lastLine);
+          lastLine.startsWith(UNDO) ? undoCalls.get(lastLine) : recording.attempts.get(lastLine);
       if (maker != null) {
         apply(commit, maker);
       } else if (!commit.message().equals(CANCEL)) {
@@ -114,9 +117,27 @@ final class Replay {
     return steps;
   }
 
-  boolean isUnchanged(List<Step> undo, long commit) {
-    return undo.stream()
-        .allMatch(step -> step.writes() || model.valueAt(step.key(), commit).equals(step.value()));
+  /** Whether all that the undone commit changed is as it left it, with no later work in force. */
+  boolean isUnchanged(long undone, long commit) {
+    return stepsToUndo(undone).stream()
+        .filter(step -> !step.writes())
+        .allMatch(
+            step ->
+                model.valueAt(step.key(), commit).equals(step.value())
+                    && !hasWorkOn(step.key(), undone, commit));
+  }
+
+  private boolean hasWorkOn(String key, long after, long through) {
+    return model.versionsOf(key).tailMap(after, false).entrySet().stream()
+        .takeWhile(version -> version.getKey() <= through)
+        .filter(version -> !version.getValue().equals(model.valueAt(key, version.getKey() - 1)))
+        .map(Map.Entry::getKey)
+        .anyMatch(later -> !undos.containsKey(later) && isInForce(later, through));
+  }
+
+  private boolean isInForce(long commit, long at) {
+    return undos.headMap(at, true).entrySet().stream()
+        .noneMatch(undo -> undo.getValue() == commit && isInForce(undo.getKey(), at));
   }
 
   private void apply(Logged commit, Attempt maker) {
@@ -155,7 +176,12 @@ final class Replay {
     if (maker.kind() == Kind.UNDO) {
       steps = stepsToUndo(maker.at());
       verdict.require(
-          isUnchanged(steps, number - 1), Rule.UNDO_IS_EXACT, "over a later change", commit, steps);
+          isUnchanged(maker.at(), number - 1),
+          Rule.UNDO_IS_EXACT,
+          "over a later change",
+          commit,
+          steps);
+      undos.put(number, maker.at());
     }
     Map<String, String> effect = model.effectOf(steps, number - 1);
     verdict.require(

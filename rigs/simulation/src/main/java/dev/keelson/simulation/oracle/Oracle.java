@@ -340,6 +340,23 @@ public final class Oracle implements Tap {
     }
   }
 
+  /** Whether a commit in this span has changed the object or key, is no undo, and is in force. */
+  boolean hasWorkOn(long id, long after, long through) {
+    return LongStream.rangeClosed(after + 1, through)
+        .filter(
+            each -> !Arrays.equals(history.at(id, each - 1).value(), history.at(id, each).value()))
+        .anyMatch(each -> undoneBy(each) == 0 && isInForce(each, through));
+  }
+
+  private boolean isInForce(long commit, long at) {
+    return LongStream.rangeClosed(commit + 1, at)
+        .noneMatch(later -> undoneBy(later) == commit && isInForce(later, at));
+  }
+
+  private long undoneBy(long commit) {
+    return commits.get((int) commit - 1).run.undoes;
+  }
+
   private void completeUndo(Run run) {
     if (run.undoes > history.last()) {
       throw new Violation("outcome", run + " undoes " + run.undoes + ", which had not happened");

@@ -193,13 +193,15 @@ public final class Run {
     message = UNDO + commit;
   }
 
-  /** An undo was refused, since an object or a key is no longer as this commit left it. */
+  /** An undo was refused, since an object or a key has changed since this commit. */
   public void sawChangedSince(long id, long commit) {
     Oracle oracle = operation.oracle;
     see(
         id,
         "changed since " + commit,
-        state -> !Arrays.equals(state.value(), oracle.history().at(id, commit).value()));
+        state ->
+            !Arrays.equals(state.value(), oracle.history().at(id, commit).value())
+                || oracle.hasWorkOn(id, commit, state.number()));
   }
 
   /**
@@ -217,6 +219,10 @@ public final class Run {
           byte[] before = history.at(id, undoes - 1).value();
           if (!Arrays.equals(before, after) && !operation.oracle.isIndexNode(id)) {
             read(id, after);
+            see(
+                id,
+                "without work since " + undoes,
+                state -> !operation.oracle.hasWorkOn(id, undoes, state.number()));
             writes.put(id, before);
           }
         });
