@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar
 from ._binding import objects_of
 from ._codec import Json
 from ._copies import Copies, budget_beside
-from ._errors import BridgeError, WrongTypeError
+from ._errors import BridgeError
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
 from ._misfits import FORCED_MEND
@@ -103,20 +103,13 @@ class Database:
     def watch(self, refs: Iterable[Ref[T]]) -> Watch[T]:
         """Collects the changes to these objects after this call, also across reconnections."""
         by_id = {checked(ref, Ref).id: ref for ref in refs}
-        return Watch(
-            self._pipe, by_id.__getitem__, self._refusals, "watch", {"objects": list(by_id)}
-        )
+        return Watch(self._pipe, by_id.__getitem__, "watch", {"objects": list(by_id)})
 
     def follow(self, query: Query[T]) -> Watch[T]:
         """Collects the whole answer, and then the members that come into it, change or leave it."""
         checked(query, Query)
         ref_of = partial(Ref, query._target)
-        return Watch(self._pipe, ref_of, self._refusals, "follow", query._arguments)
-
-    def _refusals(self, refs: list[Ref[Any]]) -> dict[int, WrongTypeError]:
-        """Not through `read`, since a body may ask for a change's value."""
-        view = partial(View, copies=self._copies, queried=self._queried)
-        return Exchange(self._pipe, "read").complete(lambda run: view(run)._refusals(refs))[0]
+        return Watch(self._pipe, ref_of, "follow", query._arguments)
 
     def add_index(self, table: Table[Any], index: TableIndex) -> None:
         """Builds an index while others use the table. If it is cut short, call it again.

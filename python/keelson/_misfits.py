@@ -5,12 +5,20 @@ from typing import Any, NamedTuple
 
 from ._binding import objects_of
 from ._codec import Json, marked, unescape
+from ._errors import WrongTypeError
 from ._handles import Ref
 from ._records import content
 from ._replacement import Original
 
 MEND = "tx.modify(member, lambda same: same)"
 FORCED_MEND = "tx.modify(member, lambda same: same, force=True)"
+
+
+def changed_key(member: Ref[Any], paths: list[str]) -> WrongTypeError:
+    return WrongTypeError(
+        f"Cannot read object {member.id}: its class changes its key in {', '.join(paths)},"
+        f" so a query by the key that you would see misses it. Store that key with {MEND}"
+    )
 
 
 def changed_by_class(ref: Ref[Any], stored: Json) -> Json:

@@ -13,7 +13,7 @@ from ._codec import Json, Reading, unescape
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, StaleValueError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
-from ._misfits import FORCED_MEND, MEND, Misfit, changed_by_class
+from ._misfits import FORCED_MEND, Misfit, changed_by_class, changed_key
 from ._records import content
 from ._replacement import Original
 from ._run import Run
@@ -99,21 +99,7 @@ class View:
         if self._misleading is not None:
             self._misleading.setdefault(table, set()).update(paths)
         elif paths:
-            raise WrongTypeError(
-                f"Cannot read object {member.id}: its class changes its key in {', '.join(paths)},"
-                f" so a query by the key that you would see misses it. Store that key with {MEND}"
-            )
-
-    def _refusals(self, refs: list[Ref[Any]]) -> dict[int, WrongTypeError]:
-        """What `find` raises for each that it refuses."""
-        refusals = {}
-        for ref, copy in self._fetch(refs):
-            try:
-                if copy:
-                    copy.read(ref, self._made, self._check_keys)
-            except WrongTypeError as error:
-                refusals[ref.id] = error
-        return refusals
+            raise changed_key(member, paths)
 
     def _check_queryable(self, table: int, fields: list[str]) -> None:
         if fields and self._misleading and self._misleading.get(table, set()).issuperset(fields):

@@ -9,14 +9,12 @@ from typing import Any, Generic, Self, TypeVar, cast
 
 from ._codec import Json
 from ._copies import Copy, KeyCheck
-from ._errors import BridgeError, UnavailableError, WrongTypeError, error_in
+from ._errors import BridgeError, error_in
 from ._handles import Ref
+from ._misfits import changed_key
 from ._pipe import Call, Message, Pipe
 
 T = TypeVar("T")
-
-Refusals = Callable[[list[Ref[Any]]], dict[int, WrongTypeError]]
-"""Gives what `get` raises for those of these objects that it refuses, by id."""
 
 
 class Change(Generic[T]):
@@ -25,7 +23,7 @@ class Change(Generic[T]):
     One that has left a followed query, deleted or not, has the value None and the commit 0.
     """
 
-    def __init__(self, ref: Ref[T], commit: int, stored: Json, check: KeyCheck) -> None:
+    def __init__(self, ref: Ref[T], commit: int, stored: Json, check: KeyCheck | None) -> None:
         self.ref = ref
         self.commit = commit
         self._stored = stored
@@ -39,24 +37,16 @@ class Change(Generic[T]):
         return cast(T, Copy(self._stored).read(self.ref, {}, self._check))
 
 
-class _WatchedKeys:
-    """Keeps a batch of changes from showing a key that a query would miss.
-
-    It reads the batch's members once, and only if their class changes one of them.
-    """
-
-    def __init__(self, refusals: Refusals, members: list[Ref[Any]]) -> None:
-        self._ask = partial(refusals, members)
-        self._refusals: dict[int, WrongTypeError] | None = None
-
-    def check(self, member: Ref[Any], table: int, altered: Json) -> None:
-        if self._refusals is None:
-            try:
-                self._refusals = self._ask()
-            except (BridgeError, UnavailableError):
-                self._refusals = {}  # No query is answered either.
-        if member.id in self._refusals:
-            raise self._refusals[member.id]
+def _check_keys(
+    pipe: Pipe, definition: str, stored: Json, member: Ref[Any], table: int, altered: Json
+) -> None:
+    """Keeps a change from showing a key that a query would miss. It needs no node."""
+    try:
+        answer = pipe.call("changedKeys", definition=definition, stored=stored["value"], **altered)
+    except BridgeError:
+        return  # The connection has ended, and answers no query either.
+    if answer["fields"]:
+        raise changed_key(member, answer["fields"])
 
 
 class Watch(Generic[T]):
@@ -72,11 +62,9 @@ class Watch(Generic[T]):
         self,
         pipe: Pipe,
         ref_of: Callable[[int], Ref[T]],
-        refusals: Refusals,
         op: str,
         subject: Message,
     ) -> None:
-        self._refusals = refusals
         self._pipe = pipe
         self._ref_of = ref_of
         self._id = pipe.new_id()
@@ -142,13 +130,7 @@ class Watch(Generic[T]):
 
     def _receive(self, call: Call) -> None:
         answer = call.answer()
-        told = answer.get("changes", ())
-        members = [self._ref_of(c["object"]) for c in told if "table" in (c["state"] or ())]
-        check = _WatchedKeys(self._refusals, members).check
-        changes = [
-            Change(self._ref_of(c["object"]), c["commit"], c["state"], check)
-            for c in reversed(told)
-        ]
+        changes = [self._change(told, answer) for told in reversed(answer.get("changes", ()))]
         with self._changing:
             if self._asked is call:
                 self._asked = None
@@ -157,6 +139,12 @@ class Watch(Generic[T]):
                     self._is_partial = "more" in answer
         if "error" in answer and not self._is_closed:
             raise error_in(answer)
+
+    def _change(self, told: Message, answer: Message) -> Change[T]:
+        state, check = told["state"], None
+        if "table" in told:
+            check = partial(_check_keys, self._pipe, answer["tables"][told["table"]], state)
+        return Change(self._ref_of(told["object"]), told["commit"], state, check)
 
     def close(self) -> None:
         """Ends the watch, from any thread."""

@@ -54,6 +54,15 @@ class TableKeysTest(unittest.TestCase):
             change = next(watch)
             self.assertEqual(self.db.read(lambda view: change.value), Drawing("D-3"))
 
+    def test_a_change_is_judged_by_its_own_state_and_not_by_a_later_one(self):
+        table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
+        raw = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
+        with self.db.watch([Ref(Drawing, raw.id)]) as watch:
+            self.db.write(lambda tx: tx.put(raw, LOWER_CASE.replace(number="d-2")))
+            change = next(watch)
+        self.db.write(lambda tx: tx.delete(raw))
+        self.assertRaisesRegex(WrongTypeError, "modify", lambda: change.value)
+
     def table_of(self, cls, *members):
         table = self.db.update(lambda tx: tx.create_table(cls))
         refs = self.db.update(

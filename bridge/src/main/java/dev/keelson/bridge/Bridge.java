@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Outcome;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Keelson;
 import dev.keelson.protocol.ReleaseNumber;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -146,6 +148,14 @@ public final class Bridge {
         PolledWatch watch = watchOf(call);
         long millis = call.has("waitMillis") ? call.number("waitMillis") : Long.MAX_VALUE;
         start(() -> answer(call, () -> watch.take(millis), watch::lose));
+      }
+      case "changedKeys" -> {
+        var fields =
+            DocumentTable.changedKeysUnder(
+                Base64.getDecoder().decode(call.text("definition")),
+                call.storedDocument(),
+                call.document());
+        pipe.send(call, Json.object("fields", Json.MAPPER.valueToTree(fields)));
       }
       case "unwatch" -> {
         watchOf(call).close();

@@ -5,22 +5,27 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Watch;
+import dev.keelson.objects.Change;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Matches;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +34,18 @@ final class PolledWatch {
   /** About what a change takes in an answer, besides its state. */
   private static final int CHANGE_CHARS = 64;
 
+  /** The value is null if it has gone, and the definition if it is in no table. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record News(
+      long id, long version, byte @Nullable [] value, byte @Nullable [] definition) {}
+
   private final Runnable onClose;
 
   /** By id. */
-  private final SequencedMap<Long, Watch.Change> untold = new LinkedHashMap<>();
+  private final SequencedMap<Long, News> untold = new LinkedHashMap<>();
 
   /** What is left of the batch that the program is taking, in commit order. */
-  private final Queue<Watch.Change> batch = new ArrayDeque<>();
+  private final Queue<News> batch = new ArrayDeque<>();
 
   private @Nullable Watch watch;
   private boolean isClosed;
@@ -51,7 +61,8 @@ final class PolledWatch {
   }
 
   ObjectNode watch(Keelson db, long[] ids) {
-    return start(() -> db.raw().watch(ids, this::add));
+    List<Ref<Document>> refs = LongStream.of(ids).mapToObj(Documents::ref).toList();
+    return start(() -> db.watch(refs, this::add));
   }
 
   ObjectNode follow(Keelson db, Function<ObjectView, Stream<Ref<Document>>> query) {
@@ -74,14 +85,18 @@ final class PolledWatch {
     }
   }
 
-  private synchronized void add(List<Watch.Change> changes) {
+  private synchronized void add(List<Change<Document>> changes) {
     if (failure == null) {
       List<Long> denied = new ArrayList<>();
-      for (Watch.Change change : changes) {
+      for (Change<Document> change : changes) {
+        long id = change.ref().id();
         if (change.isDenied()) {
-          denied.add(change.id());
+          denied.add(id);
         } else {
-          untold.putLast(change.id(), change);
+          untold.putLast(
+              id,
+              new News(
+                  id, change.version(), Documents.stored(change), Documents.definition(change)));
         }
       }
       if (!denied.isEmpty()) {
@@ -96,14 +111,12 @@ final class PolledWatch {
 
   private synchronized void addMatches(Matches<Document> matches) {
     try {
-      add(
-          matches.gone().stream()
-              .map(ref -> new Watch.Change(ref.id(), Commit.NONE, null))
-              .toList());
-      add(
-          matches.present().stream()
-              .map(it -> new Watch.Change(it.ref().id(), it.version(), Documents.stored(it)))
-              .toList());
+      if (failure == null) {
+        matches
+            .gone()
+            .forEach(ref -> untold.putLast(ref.id(), new News(ref.id(), Commit.NONE, null, null)));
+      }
+      add(matches.present());
     } catch (RuntimeException | Error e) {
       failure = e;
       notifyAll();
@@ -127,8 +140,10 @@ final class PolledWatch {
       return Errors.answer(ending);
     }
     ArrayNode changes = Json.MAPPER.createArrayNode();
+    ArrayNode tables = Json.MAPPER.createArrayNode();
+    Map<ByteBuffer, Integer> places = new HashMap<>();
     long chars = 0;
-    while (chars < Pipe.ANSWER_CHARS && nextOfBatch() instanceof Watch.Change change) {
+    while (chars < Pipe.ANSWER_CHARS && nextOfBatch() instanceof News change) {
       ObjectNode entry = changes.addObject().put("object", change.id());
       entry.put("commit", change.version()).putNull("state");
       chars += CHANGE_CHARS;
@@ -137,14 +152,24 @@ final class PolledWatch {
         entry.set("state", state.toNode());
         chars += state.text().length();
       }
+      if (change.definition() instanceof byte[] definition) {
+        if (places.putIfAbsent(ByteBuffer.wrap(definition), places.size()) == null) {
+          tables.add(definition);
+          chars += 2L * definition.length;
+        }
+        entry.put("table", places.get(ByteBuffer.wrap(definition)));
+      }
     }
     ObjectNode answer = Json.object("changes", changes);
+    if (!tables.isEmpty()) {
+      answer.set("tables", tables);
+    }
     synchronized (this) {
       return batch.isEmpty() ? answer : answer.put("more", true);
     }
   }
 
-  private synchronized Watch.@Nullable Change nextOfBatch() {
+  private synchronized @Nullable News nextOfBatch() {
     return batch.poll();
   }
 
@@ -171,7 +196,7 @@ final class PolledWatch {
       return once;
     } else if (batch.isEmpty()) {
       untold.values().stream()
-          .sorted(Comparator.comparingLong(Watch.Change::version))
+          .sorted(Comparator.comparingLong(News::version))
           .forEachOrdered(batch::add);
       untold.clear();
     }

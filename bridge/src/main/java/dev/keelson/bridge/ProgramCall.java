@@ -23,7 +23,7 @@ record ProgramCall(long id, String op, JsonNode arguments) {
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
           types defaults cursor indexes at values announce records commit maxAgeMillis known toTheEnd \
-          microseconds\
+          microseconds definition stored\
           """
               .split(" "));
 
@@ -188,6 +188,10 @@ record ProgramCall(long id, String op, JsonNode arguments) {
 
   Document document() {
     return new Document(text("type"), fields("value"));
+  }
+
+  Document storedDocument() {
+    return new Document(text("type"), fields("stored"));
   }
 
   List<Document> documents(String name) {

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -259,6 +260,12 @@ public final class DocumentTable {
         ? changedKeys(
             new DocumentTable(Membership.tableOf(stored)).definition(view).ready(), stored, value)
         : List.of();
+  }
+
+  /** The same for a watched member, with the {@linkplain Documents#definition definition}. */
+  public static List<String> changedKeysUnder(byte[] definition, Document stored, Document value) {
+    List<IndexSpec> indexes = TableForms.installed().definitions().decode(definition).ready();
+    return changedKeys(indexes, stored.encode(), value);
   }
 
   private static List<String> changedKeys(List<IndexSpec> indexes, byte[] stored, Document value) {

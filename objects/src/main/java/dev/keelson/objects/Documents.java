@@ -43,6 +43,11 @@ public final class Documents {
     return change.bytes();
   }
 
+  /** The stored definition of a changed member's table, at the change's snapshot. */
+  public static byte @Nullable [] definition(Change<?> change) {
+    return change.definition();
+  }
+
   /**
    * Has the listener told, before each commit of this run is sent, the id that resolves it. A later
    * id means that the earlier one will never commit.

@@ -12,6 +12,7 @@ import dev.keelson.client.LockedException;
 import dev.keelson.client.LostCommits;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.editing.ConflictAuthors;
 import dev.keelson.client.internal.table.Copier;
@@ -19,6 +20,7 @@ import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.view.ReadsAlong;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -253,23 +255,30 @@ public final class Keelson implements AutoCloseable {
     refs.forEach(ref -> byId.put(ref.id(), ref));
     return database.watch(
         ObjectView.ids(refs),
-        changes -> {
-          WatchedKeys keys = new WatchedKeys(database);
-          listener.accept(
-              changes.stream()
-                  .map(change -> typed(Objects.requireNonNull(byId.get(change.id())), change, keys))
-                  .toList());
+        new ReadsAlong() {
+          private WatchedTables tables = new WatchedTables();
+
+          @Override
+          public void readAlong(View view, List<Watch.Change> changes) {
+            tables = new WatchedTables();
+            changes.forEach(change -> tables.readFor(view, change.value()));
+          }
+
+          @Override
+          public void accept(List<Watch.Change> changes) {
+            listener.accept(changes.stream().map(this::typed).toList());
+          }
+
+          private Change<T> typed(Watch.Change change) {
+            Ref<T> ref = Objects.requireNonNull(byId.get(change.id()));
+            return tables.change(ref, change.version(), change.isDenied() ? null : change.value());
+          }
         });
   }
 
   /** Like {@link #watch(Collection, Consumer)} for one object. */
   public <T> Watch watch(Ref<T> ref, Consumer<Change<T>> listener) {
     return watch(List.of(ref), changes -> changes.forEach(listener));
-  }
-
-  private static <T> Change<T> typed(Ref<T> ref, Watch.Change change, WatchedKeys keys) {
-    return new Change<>(
-        ref, change.version(), change.isDenied() ? null : change.value(), keys::check);
   }
 
   /**

@@ -192,7 +192,8 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   private void checkKeys(AlteredMember member) {
     if (lastDefined instanceof Defined known && known.table == member.table()) {
       checkKeys(member, known.definition);
-    } else if (definitionOf(member.table()).orElse(null) instanceof TableDefinition definition) {
+    } else if (definitionIfCached(member.table()).orElse(null)
+        instanceof TableDefinition definition) {
       lastDefined = new Defined(member.table(), definition);
       checkKeys(member, definition);
     }
@@ -207,14 +208,16 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /** Is told that a member which is being read shows other keys than it has in these indexes. */
   void onChangedKeys(long table, List<IndexSpec> indexes) {
-    throw changedKey(indexes.getFirst());
+    refuseChangedKeys(indexes);
   }
 
-  static WrongTypeException changedKey(IndexSpec index) {
-    return new WrongTypeException(
-        ("its record's constructor changes its key in the %s, so a query by the key that you would"
-                + " see misses it. Store that key with tx.modify(member, same -> same)")
-            .formatted(index));
+  static void refuseChangedKeys(List<IndexSpec> indexes) {
+    if (!indexes.isEmpty()) {
+      throw new WrongTypeException(
+          ("its record's constructor changes its key in the %s, so a query by the key that you would"
+                  + " see misses it. Store that key with tx.modify(member, same -> same)")
+              .formatted(indexes.getFirst()));
+    }
   }
 
   /** Refuses a query that would miss a member by the key that this view has shown. */
@@ -225,10 +228,16 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     lastDefined = null;
   }
 
-  /** Empty offline, if it is not cached. No query of that table is answered then. */
-  final Optional<TableDefinition> definitionOf(long table) {
+  final TableDefinition definitionOf(long table) {
     try (var held = guard.lock()) {
-      return Optional.of(TableReader.of(view()).definitionFor(table, IndexSpec.MEMBERS));
+      return TableReader.of(view()).definitionFor(table, IndexSpec.MEMBERS);
+    }
+  }
+
+  /** Empty offline, if it is not cached. No query of that table is answered then. */
+  private Optional<TableDefinition> definitionIfCached(long table) {
+    try {
+      return Optional.of(definitionOf(table));
     } catch (UnavailableException notCached) {
       if (view() instanceof BaseView own && own.isOffline()) {
         return Optional.empty();

@@ -136,13 +136,15 @@ final class QueryWatch<T> {
     view.prefetch(ObjectView.ids(found));
     Map<Ref<T>, Long> versions = new LinkedHashMap<>();
     List<Change<T>> changed = new ArrayList<>();
-    WatchedKeys keys = new WatchedKeys(database);
+    WatchedTables tables = new WatchedTables();
     boolean isSameHistory = reportedBy != null && reportedBy.isInHistoryOf((Attempt) view);
     for (Ref<T> ref : found) {
       long version = view.version(ref.id());
       versions.put(ref, version);
       if (!isSameHistory || reported.getOrDefault(ref, -1L) != version) {
-        changed.add(new Change<>(ref, version, view.get(ref.id()), keys::check));
+        byte[] value = view.get(ref.id());
+        tables.readFor(view, value);
+        changed.add(tables.change(ref, version, value));
       }
     }
     return new Answer<>(

@@ -105,7 +105,7 @@ public final class Table<T> implements Handle {
   public void add(ObjectTransaction tx, Ref<T> object) {
     checkTakesMembers(tx);
     try (var held = tx.guard.lock()) {
-      List<IndexSpec> indexes = tx.definitionOf(id).map(TableDefinition::ready).orElse(List.of());
+      List<IndexSpec> indexes = tx.definitionOf(id).ready();
       byte[] stored = Draft.readToReplace(tx.view(), object.id());
       move(tx, object, id, members::isTypeOf);
       if (Membership.tableOf(stored) == 0) {
@@ -116,8 +116,8 @@ public final class Table<T> implements Handle {
   }
 
   private void checkTakesMembers(ObjectTransaction tx) {
-    if (!takesMembers && tx.definitionOf(id).orElse(null) instanceof TableDefinition definition) {
-      checkTakes(definition, members.recordNames());
+    if (!takesMembers) {
+      checkTakes(tx.definitionOf(id), members.recordNames());
       takesMembers = true;
     }
   }

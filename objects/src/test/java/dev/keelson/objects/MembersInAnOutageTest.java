@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The checks of a member that need its table's definition, while no node answers. */
 @Timeout(120)
@@ -29,10 +28,6 @@ class MembersInAnOutageTest {
 
   record Pump(String number) {}
 
-  static final class StrangerWasSaved extends RuntimeException {}
-
-  static final class GivenUnchecked extends RuntimeException {}
-
   static final KeyIndex<Drawing, String> BY_NUMBER =
       KeyIndex.of(Drawing.class, "number", String.class);
 
@@ -42,26 +37,39 @@ class MembersInAnOutageTest {
   final LinkedBlockingQueue<Change<CapitalDrawing>> changes = new LinkedBlockingQueue<>();
 
   @Test
-  @ExpectedToFail(
-      value = "The edit has no definition to check, and the save does not know the record",
-      withExceptions = StrangerWasSaved.class)
   void anOfflineEditAddsNoMemberOfAnotherType(@TempDir Path folder) throws InterruptedException {
     Table<Pump> mistaken = Root.ofTable("any", Pump.class).handle(drawings.id());
     var options = database.options().withCacheFile(folder.resolve("cache"));
     try (Keelson laptop = Keelson.of(database.connect(options));
         var session = laptop.edit(folder.resolve("work"))) {
-      laptop.write(tx -> tx.create(new Pump("spare")));
+      Ref<Pump> spare = laptop.update(tx -> tx.create(new Pump("spare")));
       cutOff(laptop);
-      try {
-        session.write("add", tx -> mistaken.create(tx, new Pump("P-1")));
-        database.startNode(1);
-        session.save();
-      } catch (WrongTypeException | UnavailableException refused) {
-        return;
-      }
+
+      assertThatThrownBy(() -> session.write("new", tx -> mistaken.create(tx, new Pump("P-1"))))
+          .isInstanceOf(UnavailableException.class);
+      assertThatThrownBy(() -> session.write("add", tx -> mistaken.add(tx, spare)))
+          .isInstanceOf(UnavailableException.class);
+      assertThat(session.edits()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPrefetchedTableTakesOnlyItsOwnMembersOffline(@TempDir Path folder)
+      throws InterruptedException {
+    Table<Pump> mistaken = Root.ofTable("any", Pump.class).handle(drawings.id());
+    var options = database.options().withCacheFile(folder.resolve("cache"));
+    try (Keelson laptop = Keelson.of(database.connect(options));
+        var session = laptop.edit(folder.resolve("work"))) {
+      laptop.write(tx -> tx.prefetch(List.of(drawings)));
+      cutOff(laptop);
+
+      assertThatThrownBy(() -> session.write("new", tx -> mistaken.create(tx, new Pump("P-1"))))
+          .isInstanceOf(WrongTypeException.class);
+      session.write("new", tx -> drawings.create(tx, new Drawing("D-1")));
+      database.startNode(1);
+      session.save();
     }
     assertThat(db.<Long>read(view -> drawings.all(view).count())).isOne();
-    throw new StrangerWasSaved();
   }
 
   @Test
@@ -77,24 +85,35 @@ class MembersInAnOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A change does not bring its table's definition",
-      withExceptions = GivenUnchecked.class)
   void aChangeIsCheckedThoughItsTableWasNeverRead() throws InterruptedException {
     Ref<Drawing> member = db.update(tx -> tx.createApart(new Drawing("D-1")));
     db.write(tx -> drawings.add(tx, member));
-    var options = database.options().withTimeout(Duration.ofSeconds(5));
-    try (Keelson viewer = Keelson.of(database.connect(options));
+    Change<CapitalDrawing> change;
+    try (Keelson viewer = Keelson.of(database.connect());
         var _ = viewer.watch(member.as(CapitalDrawing.class), changes::add)) {
       db.write(tx -> tx.put(member, new Drawing("d-2")));
+      change = changes.take();
+      assertThatThrownBy(() -> viewer.write(_ -> change.value()))
+          .isInstanceOf(WrongTypeException.class);
+      cutOff(viewer);
+      assertThatThrownBy(change::value).isInstanceOf(WrongTypeException.class);
+    }
+    assertThatThrownBy(change::value).isInstanceOf(WrongTypeException.class);
+  }
+
+  @Test
+  void aChangeToAFieldThatIsNoLongerAKeyIsGivenInAnOutage() throws InterruptedException {
+    Ref<Drawing> member = db.update(tx -> drawings.create(tx, new Drawing("D-1")));
+    try (Keelson viewer = Keelson.of(database.connect());
+        var _ = viewer.watch(member.as(CapitalDrawing.class), changes::add)) {
+      db.write(tx -> tx.put(member, new Drawing("d-2")));
+      assertThatThrownBy(changes.take()::value).isInstanceOf(WrongTypeException.class);
+      db.dropIndex(drawings, BY_NUMBER);
+      db.write(tx -> tx.put(member, new Drawing("d-3")));
       Change<CapitalDrawing> change = changes.take();
       cutOff(viewer);
-      try {
-        assertThat(change.value()).contains(new CapitalDrawing("D-2"));
-      } catch (WrongTypeException | UnavailableException refused) {
-        return;
-      }
-      throw new GivenUnchecked();
+
+      assertThat(change.value()).contains(new CapitalDrawing("D-3"));
     }
   }
 

@@ -303,6 +303,9 @@ final class Watcher {
               .sorted()
               .toList();
       changes = readOldest(view, due);
+      if (listener instanceof ReadsAlong reader) {
+        reader.readAlong(view, changes);
+      }
       List<Place> left = due.subList(changes.size(), due.size());
       if (left.isEmpty()) {
         reached = Place.endOf(view.snapshot());
