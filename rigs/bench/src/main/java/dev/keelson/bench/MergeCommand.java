@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,15 +74,24 @@ final class MergeCommand implements Callable<Integer> {
 
   /** One overloaded machine sets the p99 of the whole run, which is then no fault of the store. */
   private static void showMachines(List<SliceResult> slices, Console console) {
-    console.progress("Each machine's cores in use, and its median read/update in ms:");
+    console.progress("Each machine's cores in use, and its p50/p99 in ms:");
     for (SliceResult slice : slices) {
       Result result = slice.result();
       console.progressf(
-          "  slice %d: %.1f, %,.0f/%,.0f",
+          "  slice %d: %.1f, read %s, update %s, plan %s",
           slice.roster().slice().index(),
           result.count(Count.CLIENT_CPU_MICROS) / 1e6 / slice.step().seconds(),
-          Result.millis(result.latencies(), Kind.READ, 50),
-          Result.millis(result.latencies(), Kind.UPDATE, 50));
+          medianAndTail(result, Kind.READ),
+          medianAndTail(result, Kind.UPDATE),
+          medianAndTail(result, Kind.HOT_WRITE));
     }
+  }
+
+  private static String medianAndTail(Result result, Kind kind) {
+    return String.format(
+        Locale.ROOT,
+        "%,.0f/%,.0f",
+        Result.millis(result.latencies(), kind, 50),
+        Result.millis(result.latencies(), kind, 99));
   }
 }
