@@ -37,6 +37,9 @@ final class Reservation {
    */
   private static final int MAX_KEPT_OUT = 3;
 
+  /** A quick reader lets changes go first until it has waited this many times its own length. */
+  private static final int YIELDING_LENGTHS = 2;
+
   /**
    * A slow request begins as ASIDE, a reader as UNPLACED, and any other as QUEUED. A parked commit
    * goes from QUEUED straight to ENDED.
@@ -107,6 +110,9 @@ final class Reservation {
 
   /** How long a distant or long update expects to hold it. 0 for any other. */
   long slowMicros;
+
+  /** How long the turn of a quick change should take, or 0 if that cannot be relied on. */
+  long turnMicros;
 
   /** Whether it is slow though its client did not say so. See {@link TurnLimits}. */
   boolean lags;
@@ -179,6 +185,20 @@ final class Reservation {
 
   boolean isQuickAndOnlyReads() {
     return sharedOnly && isReader() && !isSlow() && !firm;
+  }
+
+  /** Whether it is a quick reader that has not waited long, and so lets a change go first. */
+  boolean yields(long now) {
+    return isReader()
+        && !isSlow()
+        && !isCommitting()
+        && !keepsPlace
+        && now - askedMicros < YIELDING_LENGTHS * holdMicros;
+  }
+
+  /** Whether it is a reader that would still hold when that writer's commit comes. */
+  boolean wouldOutlastTurnOf(Reservation writer) {
+    return writer.state == State.HELD && writer.turnMicros > 0 && writer.turnMicros < holdMicros;
   }
 
   boolean isCommitting() {

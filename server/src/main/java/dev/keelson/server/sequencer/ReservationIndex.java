@@ -312,9 +312,9 @@ final class ReservationIndex {
     return findFellow(reader, page -> page.leading, test);
   }
 
-  /** Whether a reader holds an object which this one reads. */
-  boolean hasHoldingFellow(Reservation reader) {
-    return findFellow(reader, page -> page.heldReading, Reservation::isReader) != null;
+  /** The last reader to be granted an object which this one reads, if any holds one. */
+  @Nullable Reservation newestHoldingFellow(Reservation reader) {
+    return findFellow(reader, page -> page.heldReading, Reservation::isReader);
   }
 
   private static @Nullable Reservation findFellow(

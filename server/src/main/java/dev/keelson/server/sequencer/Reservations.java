@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A <em>reader</em> reads something contested that it does not write. It first waits for the
  *       readers that it clashes with, so a group never waits for its own members. It then joins a
  *       reader that already waits for the same object. If there is none, it lets the group that
- *       holds finish, and takes a place its own length into the future.
+ *       holds finish, and takes a place its own length into the future. For a while it also lets a
+ *       quick writer at work go first, so that the holders drain during that writer's turn.
  * </ul>
  *
  * <p>So a hot object alternates between a group of readers and all the changes that have come
@@ -70,6 +71,14 @@ final class Reservations {
      * Whether it is a commit that has lost meanwhile. It then waits, and holds up others, no more.
      */
     default boolean isDoomed() {
+      return false;
+    }
+
+    /**
+     * Whether a grant could not be sent until a change of its objects is durable. If so, the task
+     * is run then.
+     */
+    default boolean awaitsLog(Runnable task) {
       return false;
     }
   }
@@ -411,8 +420,11 @@ final class Reservations {
     if (blocker == null && request.state == State.UNPLACED) {
       request.state = State.QUEUED;
       unexamined.add(request);
-    } else if (blocker == null
-        || (request.sharedOnly
+    } else if (blocker == null) {
+      if (!(request.yields(now) && letsChangeGoFirst(request, now))) {
+        grant(request, now);
+      }
+    } else if ((request.sharedOnly
             && request.entries.stream().allMatch(entry -> fitsBesideLongReaders(entry, now)))
         || (request.state != State.DEFERRED && request.waiter.isDoomed())) {
       grant(request, now);
@@ -423,6 +435,28 @@ final class Reservations {
         request.timesKeptOut++;
       }
     }
+  }
+
+  /**
+   * Has a reader wait although it could be granted, and tells whether it does. It waits for a
+   * writer at work, whose acknowledgement it would delay, unless another reader has just done so.
+   * And it waits until the last change is durable, since it could not begin sooner anyway.
+   */
+  private boolean letsChangeGoFirst(Reservation reader, long now) {
+    Reservation fellow = index.newestHoldingFellow(reader);
+    if (findBlocker(
+            reader,
+            now,
+            (_, other) ->
+                reader.wouldOutlastTurnOf(other.reservation)
+                    && (fellow == null || fellow.grant < other.reservation.grant))
+        instanceof Reservation writer) {
+      block(reader, writer);
+      return true;
+    }
+    return reader.sharedOnly
+        && (fellow == null || fellow.grantedMicros < now)
+        && reader.waiter.awaitsLog(() -> unexamined.add(reader));
   }
 
   /** One that this request waits for by the test, or null. A wait for a slow one is noted. */
@@ -492,7 +526,7 @@ final class Reservations {
     // The writer at work ends with the readers that hold. Those that queue behind it meanwhile have
     // then waited for one group, and must not wait for another.
     if (leader == null
-        && index.hasHoldingFellow(reader)
+        && index.newestHoldingFellow(reader) != null
         && findBlocker(
                 reader,
                 now,

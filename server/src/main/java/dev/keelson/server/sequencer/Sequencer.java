@@ -316,6 +316,20 @@ final class Sequencer {
     }
   }
 
+  private Reservations.Waiter waiterFor(int from, long call, Request.Reserve reserve) {
+    return new Reservations.Waiter() {
+      @Override
+      public void onOutcome(boolean granted) {
+        answerReserve(from, call, reserve, granted);
+      }
+
+      @Override
+      public boolean awaitsLog(Runnable task) {
+        return speculative.awaitChangesOf(reserve.shared(), task);
+      }
+    };
+  }
+
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {
     Showing showing = granted ? deferred.show(reserve) : Showing.NOTHING;
     context.count(Counter.DEFERRED_VALUES_SHOWN, showing.writes().size());
@@ -393,11 +407,7 @@ final class Sequencer {
               : carryOut(from, new Forward(forward.call(), forward.principal(), ticketed.change()));
       case Request.Reserve reserve -> {
         reservations.reserve(
-            name,
-            from,
-            reserve,
-            forward.turnMicros(),
-            granted -> answerReserve(from, forward.call(), reserve, granted));
+            name, from, reserve, forward.turnMicros(), waiterFor(from, forward.call(), reserve));
         yield null;
       }
       case Request.Register _ -> {

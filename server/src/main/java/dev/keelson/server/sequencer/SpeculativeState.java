@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,9 @@ final class SpeculativeState {
 
   /** How many more wait for that batch, and will find their answers in it. */
   private int answeredByFeed;
+
+  /** The tasks that are run once that batch is committed. */
+  private List<Runnable> waiters = new ArrayList<>();
 
   /** The core's applied index, as last heard. */
   private long appliedIndex;
@@ -339,14 +343,36 @@ final class SpeculativeState {
       send.run();
       return false;
     }
-    for (Proposed entry : proposed) {
-      if (entry.number >= number && entry.batch >= restsOn) {
-        entry.waiters.add(send);
-        return false;
-      }
+    if (entryThrough(number, restsOn) instanceof Proposed entry) {
+      entry.waiters.add(send);
+      return false;
     }
     answer(to, call, reply);
     return true;
+  }
+
+  /** Tells whether one of these objects has an uncommitted change, and runs the task after that. */
+  boolean awaitChangesOf(ObjectSet objects, Runnable task) {
+    long number = changes.lastChange(objects, committedNumber);
+    if (number <= committedNumber) {
+      return false;
+    } else if (entryThrough(number, 0) instanceof Proposed entry) {
+      entry.waiters.add(task);
+    } else {
+      waiters.add(task);
+      hurry();
+    }
+    return true;
+  }
+
+  /** The first proposal that reaches this commit number and this batch, or null. */
+  private @Nullable Proposed entryThrough(long number, long batch) {
+    for (Proposed entry : proposed) {
+      if (entry.number >= number && entry.batch >= batch) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   void step() {
@@ -425,7 +451,8 @@ final class SpeculativeState {
       pace.onProposed(answers.size() + answeredByFeed, log.syncMicros(), context.now());
     }
     log.propose(batch, entry, ledger.topology(), answers);
-    proposed.add(new Proposed(batch++, bytes, ledger.commitNumber(), new ArrayList<>()));
+    proposed.add(new Proposed(batch++, bytes, ledger.commitNumber(), waiters));
+    waiters = new ArrayList<>();
     backlogBytes += bytes;
     answers = new ArrayList<>();
     answeredByFeed = 0;

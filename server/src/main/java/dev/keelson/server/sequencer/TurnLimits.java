@@ -72,6 +72,7 @@ final class TurnLimits {
         && overrunMicros == 0
         && (request.isQuickAndOnlyReads() || (request.defers && !request.isSlow()))) {
       request.limitMicros = Math.min(request.limitMicros, usualMicros + 2 * turnMicros);
+      request.turnMicros = request.defers ? turnMicros : 0;
     }
   }
 

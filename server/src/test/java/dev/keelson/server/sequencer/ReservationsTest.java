@@ -492,6 +492,76 @@ class ReservationsTest {
   }
 
   @Test
+  void aReaderThatWouldOutlastAWritersTurnWaitsForIt() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithTurn(1000, 5_000);
+    read(1, PLAN);
+    reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 3, NO_LIMIT);
+    assertThat(granted).endsWith(1000L, 3L);
+    release(3);
+    commit(1000, PLAN);
+    assertThat(committed).endsWith(1000L);
+    assertThat(granted).endsWith(1L);
+  }
+
+  @Test
+  void aReaderWaitsForTurnsOnlyForAWhileAndThenTakesTheLaterReadersAlong() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithTurn(1000, 5_000);
+    read(1, PLAN);
+    LongStream.range(501, 520).forEach(writer -> writeWithTurn(2 * writer, 5_000));
+    for (long writer = 1000; writer < 1016; writer += 2) {
+      assertThat(granted).endsWith(writer);
+      read(writer + 1001, PLAN);
+      pass(5_000);
+      commit(writer, PLAN);
+    }
+    assertThat(committed).endsWith(1014L);
+    assertThat(granted).contains(1L, 2001L, 2015L);
+  }
+
+  @Test
+  void aReaderWaitsForASilentWriterOnlyUntilItsLimit() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithTurn(1000, 5_000);
+    read(1, PLAN);
+    pass(15_000);
+    assertThat(granted).endsWith(1000L);
+    pass(10_000);
+    assertThat(granted).endsWith(1L);
+  }
+
+  @Test
+  void aReadersTimeRunsOnlyOnceTheLastChangeIsDurable() {
+    List<Runnable> onceDurable = new ArrayList<>();
+    Reservations.Waiter reader =
+        new Reservations.Waiter() {
+          @Override
+          public void onOutcome(boolean ok) {
+            granted.add(1L);
+          }
+
+          @Override
+          public boolean awaitsLog(Runnable task) {
+            return onceDurable.isEmpty() && onceDurable.add(task);
+          }
+        };
+    reservations.reserve(
+        "ann", 1, request(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 10, 15), 0, reader);
+    pass(0);
+    changePlan(2, 1);
+    pass(200_000);
+    assertThat(committed).containsExactly(2L);
+
+    onceDurable.getFirst().run();
+    pass(0);
+    changePlan(3, 1);
+    pass(14_000);
+    assertThat(granted).containsExactly(2L, 1L, 3L);
+    assertThat(committed).containsExactly(2L);
+  }
+
+  @Test
   void aQuickWriterWaitsForOneOfAQueueOfWritersThatLag() {
     changePlanInTurnsOfFiveMillis();
     writeWithTurn(1000, 100_000);
