@@ -1,6 +1,6 @@
 # A rolled-back site served on if it lacked one change of voters
 
-**Partly fixed.** Found by an independent model tester, by reading and then on real processes.
+**Fixed.** Found by an independent model tester, by reading and then on real processes.
 
 **How it showed.** A voter's name was revoked. All machines of the main site then went back to an earlier snapshot, settings included. The site reached every mirror, yet served old data and took commits. `status` blamed the link.
 
@@ -12,6 +12,6 @@
 
 **The price.** None in normal running. The mirror's log stays guarded as before.
 
-**What is left.** If the revoked node itself leads, the mirrors refuse its connections and see no log. That case is expected to fail.
+If the revoked node itself leads, the mirrors see no log. That took [another fix](a-revoked-leader-hid-a-rollback.md).
 
 **Test.** `RolledBackVotersTest`, which reads old data without the fix.

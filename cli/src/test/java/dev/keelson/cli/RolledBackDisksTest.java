@@ -14,7 +14,13 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.cli.console.Waiting;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,6 +105,45 @@ class RolledBackDisksTest extends RestoreFixture {
     assertThat(db.read(View::roots)).doesNotContainKey("r");
     new Importer(db, false, _ -> {}).run(new ByteArrayInputStream(file), scratch);
     assertThat(objectsOf(cluster.options())).hasSize(count);
+  }
+
+  @Test
+  void aNodeThatHasBeenDrainedSinceServesNobodyBesideItsMirror() throws IOException {
+    Cluster cluster = cluster(1);
+    // She never hears of the revocation.
+    ClientOptions ann = cluster.options().withCredentials(issue(cluster, "ann", "ann"));
+    List<String> added = addresses(2);
+    String folder = "--folder=" + cluster.folder().path();
+    keelson("add-mirror", "--no-wait", added.getFirst(), folder, cluster.at()).succeeds();
+    cluster.nodes().add(start(cluster, 2));
+    keelson("status", "--wait", cluster.at()).succeeds();
+    copyDisk(cluster);
+    try (Node _ = cluster.nodes().removeLast()) {
+      NodeConfig old = cluster.folder().config(1);
+      keelson("add-node", "--no-wait", added.getLast(), folder, cluster.at()).succeeds();
+      Cluster later = new Cluster(cluster.folder(), List.of(added.getLast()), List.of());
+      try (Node _ = start(cluster, 3);
+          AdminClient admin = AdminClient.connect(later.options().withTimeout(Clusters.PATIENCE))) {
+        admin.drainNode(1);
+        assertThat(Waiting.until(Clusters.PATIENCE, () -> !admin.describe().revoked().isEmpty()))
+            .isTrue();
+        create(later, 1);
+        assertThat(admin.awaitSecondSite()).isTrue();
+      }
+      cluster.stop();
+      Files.move(old.data(), scratch.resolve("discarded"));
+      Files.move(scratch.resolve("copy"), old.data());
+      Files.deleteIfExists(old.data().resolveSibling("node-1.voters"));
+
+      try (Node _ = Node.start(old, Tuning.forHeap(256 << 20))) {
+        assertThatThrownBy(() -> objectsOf(ann.withTimeout(BRIEF.multipliedBy(3))))
+            .isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  private static Node start(Cluster cluster, int node) {
+    return Node.start(cluster.folder().config(node), Tuning.forHeap(256 << 20));
   }
 
   private Path backup(Cluster cluster, String name, String... options) {

@@ -90,11 +90,15 @@ class RolledBackSiteTest {
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return to <= yard.size()
-                || (!(message instanceof PeerMessage.Relay)
+            return !(message instanceof PeerMessage.MirrorsEnd)
+                && (to <= yard.size() || isNoEvidence(message));
+          }
+
+          private static boolean isNoEvidence(PeerMessage message) {
+            return !(message instanceof PeerMessage.Relay)
                     && !(message instanceof PeerMessage.Append append
                         && (!append.entries().isEmpty()
-                            || append.previousTerm() == append.term())));
+                            || append.previousTerm() == append.term()));
           }
         });
     yard.forEach(Machine::start);

@@ -83,8 +83,20 @@ final class LocalAdmin {
         : answer.get();
   }
 
-  void onRevokedByPeers() {
+  /**
+   * Only a rolled-back site would elect a node that its mirror has seen revoked. Any other peer's
+   * word may be that of a restore which is then given up.
+   */
+  void onRevokedByPeer(String peer, long era) {
+    Ledger whole = ledgerOfWholeLog();
+    if (whole.isRevoked(peer)) {
+      return;
+    }
+    raft.onLeftOutOf(era);
     toldRevoked = true;
+    if (whole.topology().mirrorNodes().stream().anyMatch(node -> nameOf(node.id()).equals(peer))) {
+      raft.neverLead();
+    }
   }
 
   void tick() {
@@ -97,7 +109,11 @@ final class LocalAdmin {
   }
 
   private String ownName() {
-    return Credentials.Subject.ofNode(context.node()).name();
+    return nameOf(context.node());
+  }
+
+  private static String nameOf(int node) {
+    return Credentials.Subject.ofNode(node).name();
   }
 
   /** A second site that is silent may have taken over, and have drained this node since. */

@@ -432,9 +432,8 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
-  public void onRevokedByPeers(long era) {
-    raft.onLeftOutOf(era);
-    localAdmin.onRevokedByPeers();
+  public void onRevokedByPeer(String peer, long era) {
+    localAdmin.onRevokedByPeer(peer, era);
   }
 
   @Override

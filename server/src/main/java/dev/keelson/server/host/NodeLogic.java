@@ -70,7 +70,7 @@ public interface NodeLogic extends Agent, PeerReceiver {
   }
 
   /** Another node of its database says that this one is revoked, and which era it is in. */
-  default void onRevokedByPeers(long era) {}
+  default void onRevokedByPeer(String peer, long era) {}
 
   /** A database that this rehearsal came from says that these names are revoked. */
   default void onRevokedByOriginal(Reply.RevokedNames answer) {}

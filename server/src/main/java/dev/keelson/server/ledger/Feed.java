@@ -226,10 +226,7 @@ public final class Feed extends LedgerView implements StateMachine {
   }
 
   private static boolean mayLeadTo(Ledger old, Ledger later) {
-    return old.identity() == 0
-        || old.commitNumber() == 0
-        || later.hasForgottenEpochsAt(old.commitNumber())
-        || later.descendsFrom(old.epoch(), old.commitNumber());
+    return old.identity() == 0 || later.mayDescendFrom(old.epoch(), old.commitNumber());
   }
 
   private static long[] ascending(BitSet shards) {

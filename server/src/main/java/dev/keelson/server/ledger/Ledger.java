@@ -605,8 +605,13 @@ public final class Ledger {
     return oldTerms.include(epoch, number);
   }
 
+  /** The same, or that is too long ago to tell. */
+  public boolean mayDescendFrom(long epoch, long number) {
+    return number == 0 || hasForgottenEpochsAt(number) || descendsFrom(epoch, number);
+  }
+
   /** Whether the epochs up to this number have been forgotten, so that none can be checked. */
-  boolean hasForgottenEpochsAt(long number) {
+  private boolean hasForgottenEpochsAt(long number) {
     return epochs.getFirst().epoch != identity && number <= epochs.getFirst().startNumber;
   }
 

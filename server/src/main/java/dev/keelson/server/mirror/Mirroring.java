@@ -73,6 +73,8 @@ public final class Mirroring {
         case PeerMessage.Cut told -> cut.onCut(from, told);
         case PeerMessage.MirrorProgress progress -> site.onProgress(from, progress);
         case PeerMessage.RolledBack word -> rollback.onRolledBack(from, word);
+        case PeerMessage.MirrorsEnd end -> rollback.onMirrorsEnd(from, end);
+        case PeerMessage.EndIsLost word -> rollback.onEndIsLost(from, word);
       }
       if (mirror != null) {
         mirror.onNews();
@@ -112,6 +114,7 @@ public final class Mirroring {
   /** Call it after the replicas' step. */
   public void step() {
     followRole();
+    rollback.step();
     if (mirror != null) {
       mirror.step(isHeldBack);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.server.mirror;
 
+import dev.keelson.server.wire.PeerMessage.EndIsLost;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -8,12 +9,21 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage.RolledBack;
+import dev.keelson.server.wire.Eras;
+import dev.keelson.server.wire.PeerMessage.MirrorsEnd;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Stops a main site that has lost committed entries which a mirror has (I10). The mirror finds that
  * out by comparing logs, and keeps saying so.
+ *
+ * <p>A mirror is shown no log by a leader that has been revoked since, or that is from before the
+ * mirror was added. So one that has no leader says where its log ends, and each node that it still
+ * trusts compares that with its own. A node that it no longer trusts has to ask, and is told only
+ * that it is revoked ({@code LocalAdmin}).
  */
 final class RollbackWatch {
   private final CoreContext context;
@@ -24,6 +34,9 @@ final class RollbackWatch {
 
   /** The mirror on whose word this node has stopped, or 0. */
   private int witness;
+
+  /** By mirror, the end of its log, until this node has committed enough to judge it. */
+  private final Map<Integer, MirrorsEnd> unjudged = new TreeMap<>();
 
   /** Whether this node has been part of a site that serves, since it started. */
   private boolean hasServed;
@@ -40,21 +53,67 @@ final class RollbackWatch {
 
   void tick() {
     hasServed |= raft.leader() != 0 && raft.leader() != context.node() && !raft.isRejoining();
-    if (raft.isAheadOfMainSite()
-        && feed.ledger().version().includes(FormatVersion.V0_8)
-        && telling.isDue(context.now())) {
+    Ledger ledger = feed.ledger();
+    if (!ledger.version().includes(FormatVersion.V0_8)) {
+      return;
+    }
+    if (raft.isAheadOfMainSite() && telling.isDue(context.now())) {
       var word = new RolledBack(feed.identity(), raft.era());
-      Stream.concat(feed.members().stream(), Stream.of(raft.rolledBackLeader()))
+      Stream.concat(feed.members().stream(), Stream.of(raft.rolledBackNode()))
           .distinct()
           .forEach(node -> context.send(node, word));
+    } else if (raft.leader() == 0 && raft.guardsWholeLog() && telling.isDue(context.now())) {
+      long last = raft.lastIndex();
+      var end =
+          new MirrorsEnd(
+              feed.identity(),
+              last,
+              raft.entry(last).term(),
+              ledger.epoch(),
+              ledger.commitNumber());
+      feed.members().forEach(node -> context.send(node, end));
     }
+  }
+
+  void onMirrorsEnd(int from, MirrorsEnd end) {
+    unjudged.put(from, end);
+  }
+
+  void onEndIsLost(int from, EndIsLost word) {
+    if (word.era() == raft.era()) {
+      raft.onEndLostAt(from, word.voterChanges());
+    }
+  }
+
+  /** Call it before the node acts on what it has just committed. */
+  void step() {
+    if (!unjudged.isEmpty()) {
+      unjudged.entrySet().removeIf(told -> judge(told.getKey(), told.getValue()));
+    }
+  }
+
+  /** Returns whether no later commit could change the verdict. */
+  private boolean judge(int mirror, MirrorsEnd end) {
+    if (Eras.of(end.term()) != raft.era() || feed.ledger().isRevoked(mirror)) {
+      return true;
+    } else if (raft.hasLost(
+        end.index(), end.term(), () -> !feed.ledger().mayDescendFrom(end.epoch(), end.commit()))) {
+      stopFor(mirror);
+      context.send(mirror, new EndIsLost(feed.identity(), raft.era(), raft.voterChanges()));
+      return true;
+    }
+    return end.index() <= raft.commitIndex();
   }
 
   void onRolledBack(int from, RolledBack word) {
     if (word.era() == raft.era()) {
-      witness = from;
-      raft.stopInThisEra();
+      stopFor(from);
     }
+  }
+
+  private void stopFor(int mirror) {
+    witness = mirror;
+    raft.stopInThisEra();
   }
 
   /** In words that follow the node's name. */

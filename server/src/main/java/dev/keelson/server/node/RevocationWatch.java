@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Asks the node's {@link RevocationSources}, and tells its core what they say. */
 final class RevocationWatch {
@@ -74,14 +74,14 @@ final class RevocationWatch {
     return List.of(
         ask(
             sources.peers(),
-            answer -> {
+            (peer, answer) -> {
               if (answer.names().contains(own)) {
-                core.submit(() -> logic.onRevokedByPeers(answer.era()));
+                core.submit(() -> logic.onRevokedByPeer(peer, answer.era()));
               }
             }),
         ask(
             sources.originals(),
-            answer -> {
+            (_, answer) -> {
               heard.add(answer.names());
               core.submit(() -> logic.onRevokedByOriginal(answer));
             }));
@@ -94,7 +94,7 @@ final class RevocationWatch {
   }
 
   private CompletableFuture<Void> ask(
-      RevocationSources.Source source, Consumer<Reply.RevokedNames> then) {
+      RevocationSources.Source source, BiConsumer<String, Reply.RevokedNames> then) {
     var request = new Request.Admin.RevokedNames(source.databases());
     var done = new CompletableFuture<Void>();
     List<String> due =
@@ -117,12 +117,16 @@ final class RevocationWatch {
 
   /** Returns whether it was answered. */
   private boolean call(
-      String address, Request.Admin.RevokedNames request, Consumer<Reply.RevokedNames> then) {
+      String address, Request.Admin.RevokedNames request, BiConsumer<String, Reply.RevokedNames> then) {
     try {
-      Reply.RevokedNames answer =
-          StatusCall.ask(port, address, request, Reply.RevokedNames.class, PERIOD);
+      Map.Entry<String, Reply.RevokedNames> answer =
+          StatusCall.connect(
+              port,
+              address,
+              PERIOD,
+              node -> Map.entry(node.name(), node.ask(request, Reply.RevokedNames.class)));
       untrusted.remove(address);
-      then.accept(answer);
+      then.accept(answer.getKey(), answer.getValue());
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof CertificateException) {

@@ -143,13 +143,16 @@ public final class Raft {
   /** See {@link #isAheadOfMainSite}. */
   private long aheadInEra = -1;
 
-  private int rolledBackLeader;
+  private int rolledBackNode;
 
   /** When the last order to take over lapses, on the monotonic clock. */
   private long orderEndMicros = Long.MIN_VALUE;
 
   /** See {@link #stopInThisEra}. */
   private long stoppedInEra = -1;
+
+  /** See {@link #neverLead}. */
+  private boolean mayNotLead;
 
   /** Says whether this node, as an elected leader, may begin to answer. */
   private BooleanSupplier mayLead = () -> true;
@@ -403,19 +406,58 @@ public final class Raft {
     return aheadInEra >= 0 && aheadInEra == era();
   }
 
-  /** The leader whose log showed that. */
-  public int rolledBackLeader() {
-    return rolledBackLeader;
+  /** The node whose log showed that. */
+  public int rolledBackNode() {
+    return rolledBackNode;
   }
 
   /** Neither leads, follows nor votes until a restart. It still hears of a take-over. */
   public void stopInThisEra() {
     stoppedInEra = era();
+    if (leading != null) {
+      leading.replicate(commitIndex); // The others go by what they know to be committed.
+    }
     dropRole();
   }
 
   public boolean hasStopped() {
     return stoppedInEra == era();
+  }
+
+  /** Until a restart. It still follows and votes. */
+  public void neverLead() {
+    mayNotLead = true;
+    if (following == null) {
+      dropRole();
+    }
+  }
+
+  /**
+   * Whether what is committed here rules out an entry that is committed elsewhere. A leader of a
+   * term before that entry's could not show that, and is deposed.
+   *
+   * @param isLostBefore judges an entry that this log no longer has
+   */
+  public boolean hasLost(long index, long term, BooleanSupplier isLostBefore) {
+    observe(term);
+    if (index > commitIndex) {
+      return log.termAt(commitIndex) > term;
+    }
+    return index < log.baseIndex() ? isLostBefore.getAsBoolean() : log.termAt(index) != term;
+  }
+
+  /**
+   * A node of the main site has lost this mirror's last entry. One that lacks several changes of
+   * the voters may be among a few old disks beside a live site, which must go on.
+   */
+  public void onEndLostAt(int node, long voterChanges) {
+    if (leader() == 0 && guardsWholeLog() && voterChanges >= voterChanges() - 1 && !isOutdated()) {
+      stayAheadOf(node);
+    }
+  }
+
+  public long voterChanges() {
+    return log.voterChanges();
   }
 
   /** Whether the leader is known to have every entry of this log, and so the same history. */
@@ -478,7 +520,7 @@ public final class Raft {
         machine.identity(),
         round,
         log.term(),
-        !rejoining,
+        !rejoining && !hasStopped(),
         established ? commitIndex : 0,
         established ? log.voters() : List.of(),
         context.lagMicros());
@@ -720,7 +762,7 @@ public final class Raft {
   }
 
   /** All that a mirror has logged was committed. Only a take-over may end its log sooner. */
-  private boolean guardsWholeLog() {
+  public boolean guardsWholeLog() {
     return isHeldBack && Eras.of(log.lastTerm()) == era();
   }
 
@@ -732,9 +774,9 @@ public final class Raft {
     return guardsWholeLog() && !isOutdated() && append.voterChanges() == log.voterChanges() - 1;
   }
 
-  private void stayAheadOf(int leader) {
+  private void stayAheadOf(int node) {
     aheadInEra = era();
-    rolledBackLeader = leader;
+    rolledBackNode = node;
     dropRole();
   }
 
@@ -956,6 +998,7 @@ public final class Raft {
     return !isOutdated()
         && !isSuperseded
         && !hasStopped()
+        && !mayNotLead
         && !hasLapsedTakeOver()
         && Eras.of(log.lastTerm()) == Eras.of(log.term())
         && (log.voters().contains(context.node())

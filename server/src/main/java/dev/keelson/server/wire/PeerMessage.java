@@ -457,6 +457,20 @@ public sealed interface PeerMessage {
   @Since(FormatVersion.V0_8)
   record RolledBack(long identity, long era) implements OfMirrors {}
 
+  /**
+   * What a mirror that has no leader knows to be committed: its last entry, and the epoch and the
+   * number of the last commit that it has applied.
+   */
+  @Tag(214)
+  @Since(FormatVersion.V0_8)
+  record MirrorsEnd(long identity, long index, long term, long epoch, long commit)
+      implements OfMirrors {}
+
+  /** Answers {@link MirrorsEnd} if the sender has committed something else in its place. */
+  @Tag(215)
+  @Since(FormatVersion.V0_8)
+  record EndIsLost(long identity, long era, long voterChanges) implements OfMirrors {}
+
   /** For the leader's own sequencer: the last {@link Cut} that most mirrors have also applied. */
   @Tag(212)
   @Since(FormatVersion.V0_7)

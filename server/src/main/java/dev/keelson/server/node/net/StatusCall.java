@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Iterator;
+import javax.net.ssl.SSLSocket;
 
 /**
  * Asks a node or site node about itself as a client would, with this node's credentials. It blocks.
@@ -96,6 +97,11 @@ public final class StatusCall {
         }
       }
     }
+  }
+
+  /** The name in the far end's certificate. It is empty without TLS. */
+  public String name() throws IOException {
+    return socket instanceof SSLSocket secure ? Credentials.peerOf(secure.getSession()).name() : "";
   }
 
   public <R extends Reply> R ask(Request.Admin.Local request, Class<R> expected)
