@@ -58,4 +58,4 @@ In the simulation, 10 cases of `LongOutageTest` fail with the old rule, and 300 
 ## What is left
 
 - With a mirror down, or with over three that are not in three zones, no take-over is possible during the copy, and that now includes the history. It refuses, where it used to go on and erase. Both have a test that is expected to fail.
-- If the first mirror has no room for the outage's history, the others go ahead all the same. A take-over before they have fetched it keeps the baselines, and only the history that fitted. It has a test that is expected to fail. Sending the roomiest mirror first would narrow it, but room changes, and mirrors that disagreed on the order would all give up their state.
+- A first mirror without room for the history [lost it all the same](the-first-mirror-had-the-least-room.md), which is fixed.

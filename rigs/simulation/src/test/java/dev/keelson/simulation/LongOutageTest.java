@@ -232,9 +232,6 @@ class LongOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The others give up the last cut once the first mirror has all that it has room for",
-      withExceptions = AssertionError.class)
   void aTakeOverKeepsTheHistoryThatOnlyTheFirstMirrorHadNoRoomFor() {
     sufferOutage("-,-,-");
     Machine first = sites.second().getFirst();
@@ -244,6 +241,42 @@ class LongOutageTest {
     world.run(60 * SECONDS);
 
     assertWholePast(takeOverAndEmptyThoseLeftOut().candidate().held().commit());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-,-,-", "a,b,c,a,b,c"})
+  void aTakeOverHasTheOutagesHistoryOnceTheGroupWithRoomHasCopied(String zones) {
+    sufferOutage(zones);
+    List<Machine> second = sites.second();
+    second.getFirst().setHistoryCapacity(4 << 10);
+    getsNoHistory = node -> isFar(node) && second.indexOf(node) % 3 == 2;
+    sites.mendLink();
+    world.run(60 * SECONDS);
+
+    assertThat(takeOverAndEmptyThoseLeftOut().candidate().held().commit())
+        .isEqualTo(cut + OUTAGE_COMMITS);
+    assertWholePast(cut + OUTAGE_COMMITS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {70, 190, 310, 430})
+  void onlyOneMirrorGoesFirstThoughTheirRoomKeepsChanging(int periodMillis) {
+    sufferOutage("-,-,-");
+    List<Machine> second = sites.second();
+    for (Machine one : second) {
+      second.forEach(other -> cluster.network().delay(one.id(), other.id(), 30 * MILLIS));
+    }
+    isStarved = _ -> true;
+    sites.mendLink();
+    for (int turn = 0; turn < 30; turn++) {
+      for (Machine mirror : second) {
+        mirror.setHistoryCapacity(second.indexOf(mirror) == turn % 3 ? 1 << 30 : 1 << 20);
+      }
+      world.run(periodMillis * MILLIS);
+    }
+    world.run(5 * SECONDS);
+
+    assertThat(second).filteredOn(this::hasJumped).hasSize(1);
   }
 
   @Test

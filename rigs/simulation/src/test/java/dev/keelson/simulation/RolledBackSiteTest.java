@@ -96,9 +96,8 @@ class RolledBackSiteTest {
 
           private static boolean isNoEvidence(PeerMessage message) {
             return !(message instanceof PeerMessage.Relay)
-                    && !(message instanceof PeerMessage.Append append
-                        && (!append.entries().isEmpty()
-                            || append.previousTerm() == append.term()));
+                && !(message instanceof PeerMessage.Append append
+                    && (!append.entries().isEmpty() || append.previousTerm() == append.term()));
           }
         });
     yard.forEach(Machine::start);

@@ -164,7 +164,8 @@ class RolledBackVotersTest {
   private void assertStoppedAndTakenOver() {
     for (Machine node : yard.reversed()) {
       assertThatExceptionOfType(UnavailableException.class)
-          .isThrownBy(() -> scene.connect(node, _ -> TwoSites.optionsFor(List.of(node))).read(counter));
+          .isThrownBy(
+              () -> scene.connect(node, _ -> TwoSites.optionsFor(List.of(node))).read(counter));
     }
     assertThat(yard.getFirst().status().waiting().getFirst()).contains("rolled back");
     yard.forEach(Machine::crash);

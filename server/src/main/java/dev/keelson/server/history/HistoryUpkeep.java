@@ -107,6 +107,11 @@ public final class HistoryUpkeep {
         && history.shard(CommitLog.SHARD).mending == Mending.DONE;
   }
 
+  /** How large this node's history could become. */
+  public long roomBytes() {
+    return retention.roomBytes();
+  }
+
   private void reviewMending() {
     boolean isMirror = feed.ledger().topology().isMirror(context.node());
     for (ShardHistory shard : history.shards()) {

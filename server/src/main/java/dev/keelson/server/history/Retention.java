@@ -181,10 +181,22 @@ final class Retention {
     return bytes - (isClearing ? pending.left(history.storedBytes(), context.now()) : 0);
   }
 
+  /** How large the history could become. */
+  long roomBytes() {
+    return roomBytes(heldBytes(), context.host().history().budget());
+  }
+
+  private static long roomBytes(long heldBytes, HistoryStore.Budget budget) {
+    return Math.max(0, heldBytes + Math.min(budget.shareBytes() - heldBytes, budget.spareBytes()));
+  }
+
+  private long heldBytes() {
+    return parts().filter(Part::isCharged).mapToLong(Part::weightBytes).sum();
+  }
+
   private void sizeSpans(HistoryStore.Budget budget) {
-    long heldBytes = parts().filter(Part::isCharged).mapToLong(Part::weightBytes).sum();
-    long growthBytes = Math.min(budget.shareBytes() - heldBytes, budget.spareBytes());
-    long partOfRoom = Math.max(0, heldBytes + growthBytes) / PARTS;
+    long heldBytes = heldBytes();
+    long partOfRoom = roomBytes(heldBytes, budget) / PARTS;
     weigher.tick(partOfRoom);
     cutIfDue(partOfRoom);
     long partBytes =

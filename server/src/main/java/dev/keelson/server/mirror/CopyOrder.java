@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,14 +22,48 @@ import java.util.stream.IntStream;
  * preferred, since another may be all that the site has. If no such group leaves most of the site
  * and most mirrors of each shard behind, all nodes copy at once. A node that has no room to copy
  * keeps what it has until the site can do without it.
+ *
+ * <p>For a while the site has only the history that the first group could keep, so that is one with
+ * about the most room for it. Room changes, and two groups must not both go. So each node says
+ * which it would choose, and a group goes once most agree.
  */
 final class CopyOrder {
+  /** A group that lacks no more than this fraction of the most room is as good as any. */
+  private static final int EQUAL_PARTS = 8;
+
+  /** A node's room is said to have changed only by this fraction, so that the choice is steady. */
+  private static final int STEP_PARTS = 16;
+
   private final int self;
   private final SiteProgress site;
+  private final LongSupplier roomBytes;
+  private long room = 1;
+  private int choice;
 
-  CopyOrder(int self, SiteProgress site) {
+  CopyOrder(int self, SiteProgress site, LongSupplier roomBytes) {
     this.self = self;
     this.site = site;
+    this.roomBytes = roomBytes;
+  }
+
+  void review(Topology second) {
+    room = presentRoom();
+    choice = firstGroup(second).stream().findFirst().orElse(0);
+  }
+
+  private long presentRoom() {
+    long bytes = Math.max(1, roomBytes.getAsLong());
+    return Math.abs(bytes - room) > room / STEP_PARTS ? bytes : room;
+  }
+
+  /** For {@link MirrorProgress#historyRoom}. */
+  long room() {
+    return room;
+  }
+
+  /** For {@link MirrorProgress#first}. */
+  int choice() {
+    return choice;
   }
 
   /** Whether this node may give up its state to get to this index. */
@@ -45,7 +80,50 @@ final class CopyOrder {
       return false;
     }
     List<Integer> first = firstGroup(second);
-    return first.contains(self) || first.stream().allMatch(node -> hasEndedCopy(node, index));
+    return first.contains(self)
+        ? isAgreed(first, second)
+        : first.stream().allMatch(node -> hasEndedCopy(node, index));
+  }
+
+  private boolean isAgreed(List<Integer> first, Topology second) {
+    List<Integer> heard = awaitedIn(second);
+    long agreeing =
+        heard.stream()
+            .filter(
+                node ->
+                    site.fresh(node) instanceof MirrorProgress progress
+                        && first.contains(progress.first()))
+            .count();
+    // They may have agreed before this node lost its room.
+    boolean hasKeptRoom = presentRoom() >= room;
+    return !tellsRoom(second) || (2 * agreeing > heard.size() && hasKeptRoom);
+  }
+
+  /** Nodes of release 0.7.0 go by the order alone, and so must all beside them. */
+  private boolean tellsRoom(Topology second) {
+    return awaitedIn(second).stream()
+        .noneMatch(
+            node -> site.last(node) instanceof MirrorProgress last && last.historyRoom() == 0);
+  }
+
+  private List<Integer> awaitedIn(Topology second) {
+    return second.nodes().stream()
+        .map(Topology.Node::id)
+        .filter(node -> !site.isExcused(node))
+        .toList();
+  }
+
+  /** Its nodes share the shards about evenly. One that is yet to be heard may have the most. */
+  private double roomOf(List<Integer> group) {
+    return group.size()
+        * group.stream()
+            .mapToDouble(
+                node ->
+                    site.last(node) instanceof MirrorProgress progress
+                        ? progress.historyRoom()
+                        : Long.MAX_VALUE)
+            .min()
+            .orElseThrow();
   }
 
   private boolean hasEndedCopy(int node, long index) {
@@ -68,9 +146,14 @@ final class CopyOrder {
       Object zone = node.zone().isEmpty() ? node.id() : node.zone();
       zones.computeIfAbsent(zone, _ -> new ArrayList<>()).add(node.id());
     }
-    return zones.values().stream()
-        .filter(group -> canGoFirst(group, second))
-        .min(Comparator.comparing(group -> group.stream().noneMatch(this::copies)))
+    List<List<Integer>> able =
+        zones.values().stream().filter(group -> canGoFirst(group, second)).toList();
+    double most = tellsRoom(second) ? able.stream().mapToDouble(this::roomOf).max().orElse(0) : 0;
+    return able.stream()
+        .min(
+            Comparator.<List<Integer>, Boolean>comparing(
+                    group -> group.stream().noneMatch(this::copies))
+                .thenComparing(group -> roomOf(group) < most - most / EQUAL_PARTS))
         .orElse(List.of());
   }
 

@@ -34,6 +34,7 @@ final class Mirror {
   private final ValueFetcher fetcher;
   private final NeighbourReads neighbours;
   private final Period toLeader = new Period(MirrorLimits.LEADER_REPORT_MICROS);
+  private final Period ordering = new Period(MirrorLimits.IDLE_REPORT_MICROS);
 
   /** The shards of which this disk alone has everything, up to the entry that is held. */
   private final BitSet whole = new BitSet();
@@ -48,7 +49,7 @@ final class Mirror {
   private boolean waitsWithOthers;
 
   private MirrorProgress reported =
-      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false);
+      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false, 0, 0);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -61,7 +62,7 @@ final class Mirror {
     feed = parts.feed();
     shards = parts.shards().forMirror();
     this.site = site;
-    order = new CopyOrder(context.node(), site);
+    order = new CopyOrder(context.node(), site, shards::historyRoomBytes);
     tail = new Tail(context, raft, feed, shards, parts.onTopology());
     fetcher = new ValueFetcher(context, feed, raft, shards, sources, gone::add);
     neighbours = new NeighbourReads(context, feed, tail, parts.shards()::onMessage);
@@ -220,9 +221,20 @@ final class Mirror {
       boolean waits = waits();
       boolean fetches = raft.isWithinLeadersLog() && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
+      if (ordering.isDue(context.now())) {
+        order.review(feed.ledger().topology().mirrors());
+      }
       reported =
           new MirrorProgress(
-              feed.identity(), held, raft.appliedIndex(), fetches, copies(held), waits, isFull);
+              feed.identity(),
+              held,
+              raft.appliedIndex(),
+              fetches,
+              copies(held),
+              waits,
+              isFull,
+              order.room(),
+              order.choice());
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;

@@ -1,6 +1,5 @@
 package dev.keelson.server.mirror;
 
-import dev.keelson.server.wire.PeerMessage.EndIsLost;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -8,9 +7,10 @@ import dev.keelson.server.limits.MirrorLimits;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
-import dev.keelson.server.wire.PeerMessage.RolledBack;
 import dev.keelson.server.wire.Eras;
+import dev.keelson.server.wire.PeerMessage.EndIsLost;
 import dev.keelson.server.wire.PeerMessage.MirrorsEnd;
+import dev.keelson.server.wire.PeerMessage.RolledBack;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

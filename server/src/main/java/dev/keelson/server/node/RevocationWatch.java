@@ -117,7 +117,9 @@ final class RevocationWatch {
 
   /** Returns whether it was answered. */
   private boolean call(
-      String address, Request.Admin.RevokedNames request, BiConsumer<String, Reply.RevokedNames> then) {
+      String address,
+      Request.Admin.RevokedNames request,
+      BiConsumer<String, Reply.RevokedNames> then) {
     try {
       Map.Entry<String, Reply.RevokedNames> answer =
           StatusCall.connect(

@@ -48,6 +48,10 @@ public final class MirroredShards {
         && history.isMended(shard);
   }
 
+  public long historyRoomBytes() {
+    return history.roomBytes();
+  }
+
   /** Whether the replica is gone, or has given up writes that it was to apply. */
   public boolean isBroken(int shard) {
     return !(replicas.apply(shard) instanceof Replica replica)

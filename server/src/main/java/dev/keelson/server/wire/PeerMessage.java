@@ -429,6 +429,9 @@ public sealed interface PeerMessage {
    * @param copies whether it lacks part of a shard
    * @param waits whether the main site's log or history has left it behind, and it keeps its state
    * @param isFull whether its disk has no room for more
+   * @param historyRoom about how many bytes of history it could keep. 0 only from an earlier
+   *     release
+   * @param first the lowest node of the group that it would have copy first, or 0
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
@@ -439,7 +442,9 @@ public sealed interface PeerMessage {
       boolean fetches,
       boolean copies,
       boolean waits,
-      boolean isFull)
+      boolean isFull,
+      @Since(value = FormatVersion.V0_8, droppable = true) long historyRoom,
+      @Since(value = FormatVersion.V0_8, droppable = true) int first)
       implements OfMirrors {}
 
   /**
