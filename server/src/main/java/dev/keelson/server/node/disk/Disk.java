@@ -15,6 +15,7 @@ import dev.keelson.server.node.disk.io.DiskReserve;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.PassingErrors;
 import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.io.Trash;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.io.Worker;
 import dev.keelson.server.node.disk.store.ObjectStore;
@@ -45,8 +46,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An open data folder, as the logic's thread sees it: no call waits for the disk. Behind it, one
- * thread stores checkpoints, one merges them, one scrubs them, one rechecks failed reads, and one
- * keeps the figures fresh.
+ * thread stores checkpoints, one merges them, one scrubs them, one rechecks failed reads, one
+ * empties the trash, and one keeps the figures fresh.
  */
 public final class Disk implements Closeable {
   /**
@@ -80,6 +81,7 @@ public final class Disk implements Closeable {
   private final Device device;
   private final ObjectStore store;
   private final HistoryFolder history;
+  private final Trash trash;
   private final DiskReserve reserve;
   private final RecoveredLog recoveredLog;
   private final WriteAheadLog log;
@@ -87,6 +89,7 @@ public final class Disk implements Closeable {
   private final Worker merging;
   private final Worker scrubbing;
   private final Worker rechecking;
+  private final Worker deleting;
   private final Worker watching;
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
   private final AtomicLong checkpoints = new AtomicLong();
@@ -123,6 +126,9 @@ public final class Disk implements Closeable {
             store,
             settings.history(),
             StoreLimits.ofThisProcess().openTables() / 4);
+    trash = store.trash();
+    trash.deleteLeftIn(folder.store());
+    trash.deleteLeftIn(folder.history());
     reserve = new DiskReserve(folder.path());
     recoveredLog = new RecoveredLog(store.reads(), folder.log(), store.cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
@@ -135,11 +141,13 @@ public final class Disk implements Closeable {
     merging = new Worker("keelson-merge", this::merge, halt);
     scrubbing = new Worker("keelson-scrub", new Scrubber(store)::run, halt);
     rechecking = new Worker("keelson-recheck", store.reads()::keepRechecking, halt);
+    deleting = new Worker("keelson-trash", trash::run, halt);
     watching = new Worker("keelson-disk-watch", this::watch, halt);
     checkpointing.start();
     merging.start();
     scrubbing.start();
     rechecking.start();
+    deleting.start();
     watching.start();
   }
 
@@ -322,6 +330,7 @@ public final class Disk implements Closeable {
   @Override
   public void close() throws IOException {
     watching.close();
+    deleting.close();
     rechecking.close();
     scrubbing.close();
     merging.close();
@@ -391,7 +400,7 @@ public final class Disk implements Closeable {
             + historyBytes;
     return Space.of(
         used,
-        device.usableBytes(),
+        trash.bytes() + device.usableBytes(),
         device.totalBytes(),
         settings.limitBytes(),
         store.largestTableBytes(),
@@ -405,8 +414,11 @@ public final class Disk implements Closeable {
     Space.Clearable before = clearable();
     long historyWritten = history.writtenBytes();
     long ownBytes = ownBytes();
+    long trashBytes = trash.bytes();
     Space now = measureSpace();
-    long takenBytes = measureCapacity(now, ownBytes);
+    trashBytes = Math.max(trashBytes, trash.bytes());
+    trash.setHasRoom(now.roomBytes() >= trashBytes);
+    long takenBytes = measureCapacity(now, ownBytes, trashBytes);
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
     long marginBytes = Space.marginBytes(totalBytes);
@@ -432,17 +444,17 @@ public final class Disk implements Closeable {
 
   /**
    * Notes what others leave to the node, on the device and below the folder's limit, unless its own
-   * files have changed that figure while the space was measured. Returns about what they have
-   * taken.
+   * files have changed that figure while the space was measured, or are on their way out. Returns
+   * about what they have taken.
    */
-  private long measureCapacity(Space now, long ownBytesBefore) throws IOException {
+  private long measureCapacity(Space now, long ownBytesBefore, long trashBytes) throws IOException {
     long strayBytes =
         Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history(), folder.log()))
             - reserve.bytes();
     long inFolder = totalBytes() - strayBytes;
     long freeBytes = now.freeBytes() - Space.leastReserve(device.totalBytes());
     long capacityBytes = Math.min(inFolder, freeBytes + ownBytesBefore);
-    if (capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
+    if (trashBytes == 0 && capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
       lostCapacity.onMeasured(capacityBytes, store.liveBytes());
     }
     return lostCapacity.lostAt(capacityBytes, store.liveBytes());

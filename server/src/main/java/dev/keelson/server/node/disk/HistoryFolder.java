@@ -9,11 +9,11 @@ import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.io.Trash;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreSnapshot;
 import dev.keelson.server.node.disk.store.Table;
-import dev.keelson.server.node.disk.store.Tables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -107,7 +107,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
       String name = String.valueOf(file.getFileName());
       if (name.matches("[0-9a-f]{16}")) {
         long number = HexFormat.fromHexDigitsToLong(name);
-        if (Tables.isShared(file)) {
+        if (Trash.isShared(file)) {
           shared.add(number);
         }
         open(number);
@@ -219,7 +219,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     try {
       try {
         Path link = Files.createLink(pathOf(file), store.pathOf(table));
-        if (Tables.isShared(store.pathOf(table))) {
+        if (Trash.isShared(store.pathOf(table))) {
           DurableFiles.syncFolderOf(link);
           long bytes = Files.size(link);
           shared.add(file);
@@ -266,7 +266,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     long storeBytes = store.bytes();
     if (storeBytes != checkedStoreBytes) {
       for (long file : List.copyOf(shared)) {
-        if (!Tables.isShared(pathOf(file))) {
+        if (!Trash.isShared(pathOf(file))) {
           shared.remove(file);
         }
       }
@@ -296,7 +296,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     while (unwanted.peek() instanceof Long file) {
       if (files.get(file) instanceof Table table) {
         table.close();
-        if (!FullDisk.tryToDelete(pathOf(file))) {
+        if (!store.trash().tryToDelete(pathOf(file))) {
           return;
         }
       }
@@ -353,7 +353,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
               part = Math.min(length - done, buffer.remaining());
               if (!buffer.put(bytes, offset + done, part).hasRemaining()) {
                 drain(buffer, channel);
-                rateLimiter.after(BUFFER_BYTES);
+                rateLimiter.after(BUFFER_BYTES, 0);
               }
             }
           });

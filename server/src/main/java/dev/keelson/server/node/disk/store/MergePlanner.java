@@ -100,9 +100,9 @@ final class MergePlanner {
   }
 
   /** Rises with the lag, and as the waste beyond the budget nears the room that is left. */
-  int haste() {
+  double haste() {
     double urgency = overBudgetBytes() / Math.max(1, space.roomBytes());
-    return lag() + (int) (IoRateLimiter.FULL_HASTE * Math.clamp(urgency, 0, 1));
+    return MergePace.hasteFor(lag()) + IoRateLimiter.FULL_HASTE * Math.clamp(urgency, 0, 1);
   }
 
   /** A merge that is due for this reason and fits the disk, or nothing. */

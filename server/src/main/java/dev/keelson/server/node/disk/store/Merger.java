@@ -51,7 +51,7 @@ final class Merger {
   private record SnapshotCost(@Nullable StoreSnapshot oldest, long bytes) {}
 
   /** Merges to do, how fast, and what a short disk waits for if there are none. */
-  private record Plan(List<Merge> merges, int lag, int haste, long awaitedBytes) {}
+  private record Plan(List<Merge> merges, int lag, double haste, long awaitedBytes) {}
 
   private final Catalog catalog;
   private final Tiers tiers;
@@ -61,6 +61,7 @@ final class Merger {
   private final StoreLimits limits;
   private final TableWriter writer;
   private final Waste waste = new Waste();
+  private final MergePace pace = new MergePace(System.nanoTime());
 
   /** Counts the checkpoints and the released snapshots, either of which may leave waste. */
   private final AtomicLong version = new AtomicLong();
@@ -120,7 +121,8 @@ final class Merger {
     writer = new TableWriter(tables);
   }
 
-  void onCheckpoint() {
+  void onCheckpoint(long bytes) {
+    pace.onCheckpoint(bytes, System.nanoTime());
     checkpointsToClear.updateAndGet(left -> Math.max(0, left - 1));
     version.incrementAndGet();
   }
@@ -295,7 +297,7 @@ final class Merger {
     lag = plan.lag;
     List<List<Place>> made;
     try {
-      made = writer.write(tables.newNumber(), merges, new IoRateLimiter(plan.haste));
+      made = writer.write(tables.newNumber(), merges, rateLimiter(plan.haste));
     } catch (DamagedBlockException e) {
       markStuck(merges, e.page() / Run.EXTENT_PAGES);
       throw e;
@@ -305,6 +307,12 @@ final class Merger {
     mergedBytes.addAndGet(Run.bytesOf(runs));
     catalog.warm(runs);
     return true;
+  }
+
+  private IoRateLimiter rateLimiter(double haste) {
+    return IoRateLimiter.yielding(
+        pace.bytesPerSecond(System.nanoTime()),
+        haste + (reclaiming ? MergePace.RECLAIMING_HASTE : 0));
   }
 
   /** Also brings up to date what the data and the snapshots are known to take. */

@@ -13,6 +13,7 @@ import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.io.Trash;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.Closeable;
@@ -129,6 +130,11 @@ public final class ObjectStore implements Closeable {
     return tables.reads;
   }
 
+  /** What its files are deleted with. */
+  public Trash trash() {
+    return tables.trash;
+  }
+
   public boolean isStopped() {
     return stopped;
   }
@@ -222,7 +228,7 @@ public final class ObjectStore implements Closeable {
     damagedPages.onCheckpoint();
     storedNanos = System.nanoTime();
     isHurried = false;
-    merger.onCheckpoint();
+    merger.onCheckpoint(storedBytes);
     wakeMerging();
   }
 

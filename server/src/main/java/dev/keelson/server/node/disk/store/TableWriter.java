@@ -8,6 +8,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
+import dev.keelson.server.node.disk.io.Trash;
 import dev.keelson.server.node.disk.store.Place.Directory;
 import dev.keelson.server.node.disk.store.Place.Kind;
 import java.io.IOException;
@@ -169,7 +170,8 @@ final class TableWriter {
     /** Returns the table's length. */
     long finish() throws IOException {
       flush();
-      file.truncate(flushedBytes).force(false);
+      Trash.shorten(file, flushedBytes);
+      file.force(false);
       return flushedBytes;
     }
 
@@ -240,8 +242,9 @@ final class TableWriter {
 
     private ByteBuffer room(int bytes) {
       if (buffer.remaining() < bytes) {
+        long start = System.nanoTime();
         flush();
-        rateLimiter.after(STEP_BYTES);
+        rateLimiter.after(STEP_BYTES, System.nanoTime() - start);
       }
       return buffer;
     }

@@ -8,10 +8,10 @@ import dev.keelson.server.node.disk.io.DiskReads;
 import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.PageCache;
+import dev.keelson.server.node.disk.io.Trash;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Deque;
@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * The store's table files, for any thread. Those that are no longer used are kept for a while to be
  * overwritten, which takes a fraction of the CPU that new disk blocks and cache pages do.
  */
-public final class Tables implements Closeable {
+final class Tables implements Closeable {
   private static final String PREFIX = "table-";
   private static final int MAX_SPARES = 256;
 
@@ -36,6 +36,7 @@ public final class Tables implements Closeable {
 
   private final Path folder;
   final DiskReads reads;
+  final Trash trash = new Trash();
   private final Map<Long, Table> known = new ConcurrentHashMap<>();
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
 
@@ -128,7 +129,7 @@ public final class Tables implements Closeable {
     bySize.remove(table);
     table.close();
     Spare file = new Spare(pathOf(table.number()), table.bytes());
-    boolean isShared = isShared(file.path());
+    boolean isShared = Trash.isShared(file.path());
     if (isShared) {
       PageCache.evict(file.path());
     }
@@ -144,7 +145,7 @@ public final class Tables implements Closeable {
   }
 
   private synchronized void deleteUnwanted() throws IOException {
-    while (unwanted.peekFirst() instanceof Spare file && FullDisk.tryToDelete(file.path())) {
+    while (unwanted.peekFirst() instanceof Spare file && trash.tryToDelete(file.path())) {
       bytes.addAndGet(-unwanted.removeFirst().bytes());
     }
   }
@@ -167,16 +168,6 @@ public final class Tables implements Closeable {
   @Override
   public void close() {
     all().forEach(Table::close);
-  }
-
-  /** Whether the file is known to have a second name. */
-  public static boolean isShared(Path file) throws IOException {
-    try {
-      return file.getFileSystem().supportedFileAttributeViews().contains("unix")
-          && (Integer) Files.getAttribute(file, "unix:nlink") > 1;
-    } catch (NoSuchFileException deleted) {
-      return false;
-    }
   }
 
   private long spareBytes() {
