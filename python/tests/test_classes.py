@@ -13,11 +13,6 @@ from uuid import UUID, uuid4
 from keelson import Document, OffsetDateTime, Ref, StoredSet, UnknownFields, WrongTypeError
 
 from .cluster import connection
-from .known_bugs import expected_to_fail
-
-
-class SetBecameListError(Exception):
-    pass
 
 
 class Positive:
@@ -163,16 +158,26 @@ class ClassTest(unittest.TestCase):
         put([one, [1]], [[1], one])
         put([{"@type": "Flange", "holes": one}], [{"@type": "Plate", "holes": [1]}])
 
-    @expected_to_fail(SetBecameListError)
     def test_a_document_keeps_a_set_that_stands_beside_a_list(self):
-        stored = Document("Pipe", {"parts": [StoredSet([1]), [2]]})
-        ref = self.db.update(lambda tx: tx.create(stored))
-        try:
-            self.db.write(lambda tx: tx.put(ref, Document("Pipe", {"parts": [[1], [2]]})))
-        except WrongTypeError:
-            return
-        if not isinstance(self.db.read(lambda view: view.get(ref)).fields["parts"][0], StoredSet):
-            raise SetBecameListError
+        def put(stored, value):
+            ref = self.db.update(lambda tx: tx.create(Document("Pipe", {"parts": stored})))
+            self.db.write(lambda tx: tx.put(ref, Document("Pipe", {"parts": value})))
+
+        one, two = StoredSet([1]), StoredSet([2])
+        pairs = StoredSet([(one, [2])])
+        for stored, swapped in (
+            ([one, [2]], [[1], [2]]),
+            ([one, [2]], [[3], [4]]),
+            ([one, [2]], [[1], two]),
+            (pairs, StoredSet([([3], two)])),
+            (pairs, StoredSet([(one, [2]), ([3], [4])])),
+            (StoredSet([([one], [[2]])]), StoredSet([([one], [[2], two])])),
+        ):
+            with self.subTest(swapped):
+                self.assertRaisesRegex(WrongTypeError, "would become", put, stored, swapped)
+        put([one, [2]], [[9], StoredSet([4]), [3]])
+        put([one, [2]], [[2]])
+        put(pairs, StoredSet([(two, [1]), (one, [])]))
 
     def test_a_new_record_keeps_the_value_that_its_factory_gives(self):
         @dataclass

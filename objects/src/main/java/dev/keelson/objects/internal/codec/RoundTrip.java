@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.ArrayKind;
 import java.math.BigInteger;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,70 +30,11 @@ public final class RoundTrip {
         return "it has the field %.200s, which this value would omit".formatted(field.getKey());
       }
     }
-    String change = new Shape().add(stored.fields()).changeIn(next.fields(), false);
+    String change = ArrayPlace.firstChange(stored.fields(), next.fields());
     return change == null ? null : stored.type() + change;
   }
 
-  /**
-   * The kinds of the arrays in one place of a value, and below it. Elements can move, so all those
-   * of an array have one place, as they have one declared type.
-   */
-  private static final class Shape {
-    private record Field(JsonNode type, String name) {}
-
-    private final Map<ArrayKind, JsonNode> arrays = new EnumMap<>(ArrayKind.class);
-    private final Map<Field, Shape> fields = new HashMap<>();
-    private @Nullable Shape elements;
-
-    Shape add(JsonNode stored) {
-      if (stored.isArray()) {
-        arrays.putIfAbsent(ArrayKind.of(stored), stored);
-        elements = elements == null ? new Shape() : elements;
-        for (JsonNode element : stored) {
-          elements.add(element);
-        }
-      }
-      for (var field : stored.properties()) {
-        if (field.getValue().isContainerNode()) {
-          fields
-              .computeIfAbsent(fieldOf(stored, field.getKey()), absent -> new Shape())
-              .add(field.getValue());
-        }
-      }
-      return this;
-    }
-
-    /** The path to an array of another kind, followed by what changes. */
-    @Nullable String changeIn(JsonNode next, boolean isInElement) {
-      if (next.isArray() && elements != null) {
-        ArrayKind kind = ArrayKind.of(next);
-        // An element may come from an old object, with its unstated arrays.
-        boolean mayBeAny =
-            arrays.containsKey(ArrayKind.UNSTATED) || (isInElement && kind == ArrayKind.UNSTATED);
-        if (!mayBeAny && !arrays.containsKey(kind)) {
-          return change(arrays.values().iterator().next(), next);
-        }
-        for (int i = 0; i < next.size(); i++) {
-          if (elements.changeIn(next.path(i), true) instanceof String change) {
-            return "[" + i + "]" + change;
-          }
-        }
-      }
-      for (var field : next.properties()) {
-        if (fields.get(fieldOf(next, field.getKey())) instanceof Shape shape
-            && shape.changeIn(field.getValue(), isInElement) instanceof String change) {
-          return "." + field.getKey() + change;
-        }
-      }
-      return null;
-    }
-
-    private static Field fieldOf(JsonNode record, String name) {
-      return new Field(record.path(SealedBinding.TYPE_FIELD), name);
-    }
-  }
-
-  private static String change(JsonNode stored, JsonNode next) {
+  static String change(JsonNode stored, JsonNode next) {
     return " is %s, and would become %s".formatted(describe(stored), describe(next));
   }
 
@@ -139,7 +79,7 @@ public final class RoundTrip {
   }
 
   /** Equal for trees that differ only in the order of sets and fields, or as 2 does from 2.0. */
-  private static Object content(JsonNode node) {
+  static Object content(JsonNode node) {
     if (node.isObject()) {
       Map<String, Object> fields = new HashMap<>();
       node.properties().forEach(field -> fields.put(field.getKey(), content(field.getValue())));
