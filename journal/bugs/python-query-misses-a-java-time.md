@@ -9,7 +9,6 @@ Widening only the bounds would have been wrong where another field follows the t
 If there are several, a call for one key is refused unless it names one exactly. A negative `timedelta` is rounded down like every other time, and not towards zero, which changed one expected value in `test_values.py` by a microsecond.
 An index of microseconds would have been faster, but is a new stored format, and would refuse times that Java tells apart.
 
-**Cost.** If an index begins with a time, Python's `where` reads all its 131 trees, and so does a `find` that has no exact match. A unique index still binds by the stored times,
-so a `create` without a `find` can add a time that only Java tells from another.
+**Cost.** If an index begins with a time, Python's `where` reads all its 131 trees, and so does a `find` that has no exact match. A unique index [bound by the stored times](python-added-a-time-that-showed-as-equal.md).
 
 **Test.** `test_time_keys.py`.

@@ -153,7 +153,13 @@ def _joining(table: Table[Any] | None) -> dict[str, Json]:
     """The arguments that name a new member's table, and the records that the program expects."""
     if table is None:
         return {}
-    return {"table": checked(table, Table).id, "records": objects_of(table.target).names}
+    records = objects_of(checked(table, Table).target).names
+    return {"table": table.id, "records": records, **_precision(table.target)}
+
+
+def _precision(target: type) -> dict[str, Json]:
+    """A class shows times to the microsecond, and a `Document` shows their text."""
+    return {} if target is Document else {"microseconds": True}
 
 
 def _as_new(target: type[T], value: T) -> tuple[str, Json]:
@@ -213,7 +219,8 @@ class Transaction(View):
     def _put_whole(self, ref: Ref[T], value: T, force: bool) -> None:
         name, fields = objects_of(ref.target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
-        self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
+        how = {"asRead": as_read, "force": force, **_precision(ref.target)}
+        self._call("put", object=ref.id, type=name, value=fields, **how)
         self._made[ref.id] = {ref.target: left_unstored(fields)}
 
     def _put_fields(self, ref: Ref[T], value: T, to: T) -> None:
@@ -224,7 +231,8 @@ class Transaction(View):
         self._check_not_changed_in_place(ref, value, to)
         stored = self._copy_of(ref).stored
         as_read = self._as_read(ref, after, before)
-        self._call("put", object=ref.id, type=name, value=after, asRead=as_read, **{"from": before})
+        how = {"asRead": as_read, "from": before, **_precision(ref.target)}
+        self._call("put", object=ref.id, type=name, value=after, **how)
         try:
             self._check_combination(ref)
         except Exception:

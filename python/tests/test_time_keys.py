@@ -8,7 +8,6 @@ from datetime import UTC, datetime, time, timedelta
 from keelson import ConstraintError, Document, KeyIndex, Ref, Table
 
 from .cluster import connection
-from .known_bugs import expected_to_fail
 
 START = datetime(2027, 1, 10, 10, tzinfo=UTC)
 
@@ -22,10 +21,6 @@ KINDS = (
     ),
 )
 """Each type, with the stored text for so many nanoseconds and the value for microseconds."""
-
-
-class EqualKeysError(Exception):
-    pass
 
 
 class TimeKeysTest(unittest.TestCase):
@@ -92,18 +87,41 @@ class TimeKeysTest(unittest.TestCase):
         with self.assertRaises(ConstraintError):
             self.db.read(lambda view: table.find(view, by_time, shown(3)))
 
-    @expected_to_fail(EqualKeysError)
     def test_a_unique_index_refuses_a_time_that_shows_as_equal(self):
-        (_, stored, shown), by_time = KINDS[0], KeyIndex({"at": datetime}, unique=True)
-        weld = make_dataclass("Weld", [("at", datetime)], frozen=True)
-        table, _ = self.table_of(weld, [by_time], [{"at": stored(1999)}])
-        try:
-            self.db.write(lambda tx: table.create(tx, weld(shown(1))))
-        except ConstraintError:
-            return
-        welds = self.db.read(lambda view: view.get_all(view.query(table.all())))
-        self.assertEqual([each.at for each in welds], [shown(1)] * 2)
-        raise EqualKeysError
+        for kind, stored, shown in KINDS:
+            for names in (("at",), ("at", "seam"), ("seam", "at")):
+                with self.subTest(kind=kind, names=names):
+                    self.try_equal_times(kind, stored, shown, names)
+
+    def try_equal_times(self, kind, stored, shown, names):
+        types = {"at": kind, "seam": int}
+        weld = make_dataclass("Weld", types.items(), frozen=True)
+        index = KeyIndex({name: types[name] for name in names}, unique=True)
+        table, (first,) = self.table_of(weld, [index], [{"at": stored(1999), "seam": 1}])
+        equal, next_one = weld(shown(1), 1), weld(shown(2), 1)
+        other = self.db.update(lambda tx: table.create(tx, next_one))
+
+        for write in (
+            lambda tx: table.create(tx, equal),
+            lambda tx: tx.create_all(weld, [equal], table),
+            lambda tx: table.add(tx, tx.create(equal)),
+            lambda tx: tx.put(other, equal),
+            lambda tx: tx.put(other, next_one, equal),
+        ):
+            self.assertRaises(ConstraintError, self.db.write, write)
+        if "seam" in names:
+            self.db.write(lambda tx: table.create(tx, weld(shown(1), 2)))
+        self.db.write(lambda tx: (tx.delete(first), table.create(tx, equal)))
+
+    def test_members_that_only_java_tells_apart_can_still_be_changed(self):
+        (_, stored, _), by_time = KINDS[0], KeyIndex({"at": datetime}, unique=True)
+        weld = make_dataclass("Weld", [("at", datetime), ("seam", int)], frozen=True)
+        members = [{"at": stored(nanos), "seam": 1} for nanos in (3001, 3002)]
+        _, (first, _) = self.table_of(weld, [by_time], members)
+
+        self.db.write(lambda tx: tx.modify(first, lambda old: weld(old.at, 2)))
+
+        self.assertEqual(self.db.read(lambda view: view.get(first)).seam, 2)
 
     def test_an_index_takes_an_equal_time_for_its_key(self):
         _, stored, shown = KINDS[0]

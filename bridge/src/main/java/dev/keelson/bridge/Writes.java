@@ -39,9 +39,18 @@ final class Writes {
 
   private static long create(ObjectTransaction tx, ProgramCall call, Document value) {
     Handle near = call.has("near") ? call.ref("near") : null;
-    return call.has("table")
-        ? call.tableToJoin().createMember(tx, value, near).id()
-        : Documents.create(tx, value, near).id();
+    if (!call.has("table")) {
+      return Documents.create(tx, value, near).id();
+    }
+    long member = call.tableToJoin().createMember(tx, value, near).id();
+    notePrecision(tx, call, member);
+    return member;
+  }
+
+  private static void notePrecision(ObjectTransaction tx, ProgramCall call, long written) {
+    if (call.flag("microseconds")) {
+      Documents.noteInMicroseconds(tx, written);
+    }
   }
 
   private static ObjectNode created(long id) {
@@ -62,6 +71,7 @@ final class Writes {
         } else {
           Documents.put(tx, call.ref("object"), call.fields("asRead"), call.document());
         }
+        notePrecision(tx, call, call.number("object"));
       }
       case "delete" -> {
         if (call.flag("force")) {
@@ -89,7 +99,10 @@ final class Writes {
         index.remove(tx, ReadCalls.meantKey(tx, index, call, call.value("key")));
       }
       case "indexDelete" -> ReadCalls.index(tx, call).delete(tx);
-      case "tableAdd" -> call.tableToJoin().add(tx, call.ref("member"));
+      case "tableAdd" -> {
+        call.tableToJoin().add(tx, call.ref("member"));
+        notePrecision(tx, call, call.number("member"));
+      }
       case "tableRemove" -> call.table().remove(tx, call.ref("member"));
       case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));
       case "setRemove" -> Documents.set(call.number("set")).remove(tx, call.ref("member"));

@@ -1,5 +1,7 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.table.TableHook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Node;
@@ -57,6 +59,11 @@ public final class Documents {
   public static void tellBeforeCommit(
       ObjectTransaction tx, Consumer<String> listener, Executor onceAnswered) {
     ((Attempt) tx.view()).tellBeforeCommit(listener, onceAnswered);
+  }
+
+  /** Makes the unique keys that a write has given an object bind by their microseconds. */
+  public static void noteInMicroseconds(ObjectTransaction tx, long written) {
+    TableHook.of((Tx) tx.view()).noteInMicroseconds(written);
   }
 
   /** Says that a body is waiting for its program, so that other transactions may start. */

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.table;
 
+import java.util.ArrayList;
+import java.math.BigDecimal;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.View;
@@ -44,7 +46,39 @@ final class Constraints {
     if (index.spec().kind() != IndexSpec.Kind.UNIQUE || key.hasNull()) {
       return;
     }
-    Entries.Scan holders = reader.startingWith(table, index, key.values());
+    refuseOthers(reader.startingWith(table, index, key.values()), index, key, member, givesUp);
+  }
+
+  /** For a member whose writer reads times to the microsecond, and so must not see two as equal. */
+  void checkUniqueInMicroseconds(long table, StoredIndex index, TableKey key, long member) {
+    IndexSpec stored = index.spec();
+    if (stored.kind() != IndexSpec.Kind.UNIQUE || key.hasNull()) {
+      return;
+    }
+    List<TableKey> values = key.split();
+    List<KeyField> fields = new ArrayList<>(stored.fields());
+    TableKey seen = TableKey.EMPTY;
+    for (int i = 0; i < fields.size(); i++) {
+      if (hasTimes(member, fields.get(i)) && values.get(i).decimal() instanceof BigDecimal time) {
+        fields.set(i, fields.get(i).inMicroseconds());
+        seen = seen.and(KeyField.toMicroseconds(time));
+      } else {
+        seen = seen.followedBy(values.get(i));
+      }
+    }
+    if (!fields.equals(stored.fields())) {
+      var spec = new IndexSpec(stored.kind(), List.copyOf(fields), stored.restricts());
+      refuseOthers(KeyQuery.startingWith(reader, table, index, spec, seen), index, key, member, holder -> false);
+    }
+  }
+
+  /** Dates are ordered as times are, but have no fractions. */
+  private boolean hasTimes(long member, KeyField field) {
+    return field.order() == KeyField.Order.TIME
+        && !reader.fieldsOf(member).at(field).stream().allMatch(KeyField::isDate);
+  }
+
+  private void refuseOthers(Entries.Scan holders, StoredIndex index, TableKey key, long member, LongPredicate givesUp) {
     for (Entry holder = holders.next(); holder != null; holder = holders.next()) {
       if (holder.id() != member && !givesUp.test(holder.id())) {
         throw new DuplicateKeyException(

@@ -139,6 +139,13 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
     return type == Type.MICROSECONDS;
   }
 
+  /** Whether a stored time has neither a time of day nor the form of a duration. */
+  static boolean isDate(Object stored) {
+    return stored instanceof String text
+        && text.indexOf(':') < 0
+        && !text.toUpperCase(Locale.ROOT).contains("P");
+  }
+
   static BigDecimal toMicroseconds(BigDecimal seconds) {
     return seconds.setScale(MICROSECOND.scale(), RoundingMode.FLOOR);
   }
@@ -219,10 +226,10 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
   /** A time of day counts from midnight, and a date from 1970. */
   private static Duration lengthOf(String text) {
     int colon = text.indexOf(':');
-    if (colon < 0) {
-      return text.toUpperCase(Locale.ROOT).contains("P")
-          ? Duration.parse(text)
-          : Duration.ofDays(LocalDate.parse(text).toEpochDay());
+    if (isDate(text)) {
+      return Duration.ofDays(LocalDate.parse(text).toEpochDay());
+    } else if (colon < 0) {
+      return Duration.parse(text);
     } else if (colon == "hh".length()) {
       return Duration.ofNanos(LocalTime.parse(text).toNanoOfDay());
     } else if (text.startsWith(YEAR_BEYOND_DATES, 1)) {

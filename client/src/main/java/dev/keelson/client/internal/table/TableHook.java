@@ -81,6 +81,21 @@ public final class TableHook implements CommitHook, Structures.Holder {
     }
   }
 
+  /**
+   * Says that the program which has just written this object reads times to the microsecond. Its
+   * new unique keys must then differ from all others at that precision.
+   */
+  public void noteInMicroseconds(long id) {
+    long outer = tx.viewLock.acquire();
+    try {
+      if (noted != null) {
+        noted.inMicroseconds.add(id);
+      }
+    } finally {
+      tx.viewLock.holder = outer;
+    }
+  }
+
   @Override
   public boolean mayHaveWork() {
     return noted != null || hasAdditions();
@@ -186,6 +201,7 @@ public final class TableHook implements CommitHook, Structures.Holder {
 
   private Upkeep upkeep(TableWrites written, View nodes, boolean isUndo) {
     Upkeep upkeep = new Upkeep(nodes);
+    upkeep.isInMicroseconds = written.inMicroseconds::contains;
     for (long id : written.concerned) {
       Write write = Objects.requireNonNull(tx.writeOf(id));
       byte[] before = tx.hasCreated(id) ? null : tx.replacedValue(id);

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.cache.PageMasks;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -18,6 +19,9 @@ final class TableWrites {
 
   /** Those whose replaced value the transaction has not seen, so that it may be a member's. */
   final Set<Long> unseen = new LinkedHashSet<>();
+
+  /** See {@link TableHook#noteInMicroseconds}. */
+  final PageMasks inMicroseconds = new PageMasks();
 
   private final Map<Long, Value> latest = new HashMap<>();
   private int count;

@@ -57,6 +57,9 @@ public final class Upkeep {
   private final Set<Move> moves = new LinkedHashSet<>();
   private long newTable;
 
+  /** See {@link TableHook#noteInMicroseconds}. */
+  LongPredicate isInMicroseconds = member -> false;
+
   /** The view gives definitions and nodes. */
   public Upkeep(View view) {
     this.view = view;
@@ -199,6 +202,9 @@ public final class Upkeep {
     departures.forEach(gone -> constraints.checkUnused(gone.table, gone.member));
     added.forEach(
         entry -> constraints.checkUnique(entry.table, entry.index, entry.key, entry.member));
+    added.stream()
+        .filter(entry -> isInMicroseconds.test(entry.member))
+        .forEach(entry -> constraints.checkUniqueInMicroseconds(entry.table, entry.index, entry.key, entry.member));
     Map<Long, Long> tablesOfTargets = new HashMap<>();
     Set<Use> uses = new LinkedHashSet<>();
     for (Move move : moves) {
