@@ -1,6 +1,6 @@
 # Three kinds of allowed work in areas are still refused
 
-**Found by** independent model testers. All three are open, and `WorkInAreasTest` expects each to fail.
+**Found by** independent model testers. The first two are open, and `WorkInAreasTest` expects them to fail.
 
 **An edit or open transaction that is not ambiguous.** An object's id says its area, and the program gets it at once. Two bodies can be alike up to there: both read a shared pipe and create one.
 If the first then ends, the object belongs outside, and if the second changes the pipe, inside. No choice is right for both. `update` runs again, but an edit's body is promised to run once, and an open transaction cannot.
@@ -10,5 +10,5 @@ Giving the object another id afterwards would leave the program with a wrong one
 A fix needs a count of such uses in the table's own area, which every client that writes the key must keep. That is a new format of tables, behind `oldest-client`, and was not built.
 Dropping the firm's table does not help, since it does not know which tables list it.
 
-**A ship whose catalogue has been copied.** The copy's journal knows which page became which, and is deleted when the copy ends. A fix must keep that, or copy both in one run. Neither was built.
+**A ship whose catalogue has been copied.** The copy's journal knows which page became which, and is deleted when the copy ends. A fix must keep that, or copy both in one run. [The first has been built since](a-copied-ship-duplicated-its-catalogue.md).
 Refusing a `--share` that the ship does not lead to would also refuse a ship that uses no article yet.

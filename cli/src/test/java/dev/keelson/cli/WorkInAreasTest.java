@@ -1,5 +1,13 @@
 package dev.keelson.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.keelson.cli.Run.keelson;
+import dev.keelson.client.DanglingReferenceException;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.objects.RefSet;
+import java.util.stream.IntStream;
+import java.io.IOException;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.AccessDeniedException;
@@ -54,24 +62,119 @@ class WorkInAreasTest extends AreaFixture {
     assertThat(db.<Long>read(view -> parts.all(view).count())).isEqualTo(1);
   }
 
+  record Catalogue(Table<Part> parts, List<Ref<Part>> loose) {}
+
+  record Ship(Table<Order> orders, RefSet<Part> spares, Ref<Part> own, Ref<Part> loose) {}
+
+  private static final Root<Ref<Catalogue>> OLD_CATALOGUE = Root.of("old-catalogue", Catalogue.class);
+  private static final Root<Ref<Catalogue>> CATALOGUE = Root.of("catalogue", Catalogue.class);
+  private static final Root<Ref<Ship>> SHIP = Root.of("ship", Ship.class);
+
   @Test
-  @ExpectedToFail(
-      value = "Nothing records which article of the copy stands for which of the original",
-      withExceptions = AssertionError.class)
   void copiedShipUsesTheCopyOfItsCatalogue() {
+    Keelson db = shipWithACopiedCatalogue();
+
+    copyShip().succeeds();
+
+    assertUsesTheCatalogue(open(yard()));
+    assertThat(db.<Long>read(view -> view.get(view.root(OLD_CATALOGUE)).parts().all(view).count())).isEqualTo(300);
+    assertThatThrownBy(() -> db.write(tx -> tx.get(tx.root(CATALOGUE)).parts().all(tx).toList().forEach(tx::delete)))
+        .isInstanceOf(DanglingReferenceException.class);
+    keelson("check", cluster.at()).succeeds();
+  }
+
+  @Test
+  void shipThatUsesTheNewCatalogueGetsNoDuplicatesEither() {
+    Keelson db = shipWithACopiedCatalogue();
+    db.write(tx -> buildShip(tx, tx.get(tx.root(CATALOGUE)), tx.createApart(new Part("own"))));
+
+    copyShip().succeeds();
+
+    assertUsesTheCatalogue(open(yard()));
+  }
+
+  @Test
+  void articleThatTheCatalogueLacksStopsTheCopy() {
+    Keelson db = shipWithACopiedCatalogue();
+    Ref<Order> late =
+        db.update(tx -> {
+          Ref<Part> article = tx.get(tx.root(OLD_CATALOGUE)).parts().create(tx, new Part("late"));
+          return tx.get(tx.root(Root.of("old-ship", Ship.class))).orders().create(tx, new Order(article));
+        });
+    copyShip("--leave-references").failsWith("was not copied with it");
+
+    db.write(tx -> tx.delete(late));
+    db.write(tx -> tx.delete(tx.get(tx.root(CATALOGUE)).loose().getFirst()));
+    copyShip("--leave-references").failsWith("its copy was deleted");
+  }
+
+  @Test
+  void recordOfACopyOutlastsARestoreAndIsNotExported() throws IOException {
+    shipWithACopiedCatalogue();
+    assertThat(seenBy(firm())).doesNotContain("keelson.copied", "\"bytes\"");
+    cluster = restored(cluster, backup(cluster));
+
+    copyShip().succeeds();
+
+    assertUsesTheCatalogue(open(firm()));
+  }
+
+  @Test
+  void recordedCopyCanBeUndoneAndMadeAgain() {
+    Keelson db = shipWithACopiedCatalogue();
+    long named = db.history().newest() - 1; // The last commit deletes the copy's journal.
+    assertThat(db.history().commit(named).message()).contains("root of a copy");
+    db.history().undo(named);
+    area("copy", "catalogue", "old-catalogue", "catalogue", "--leave-references");
+
+    copyShip().succeeds();
+
+    assertUsesTheCatalogue(open(yard()));
+  }
+
+  private Run copyShip(String... options) {
+    return keelson("area", "copy", "ferry", "old-ship", "ship", "--share=catalogue", List.of(options), cluster.at());
+  }
+
+  /** The ship's own part lies on a page of the catalogue. */
+  private Keelson shipWithACopiedCatalogue() {
     Keelson db = open(firm());
     db.write(
         tx -> {
-          Ref<Part> article = tx.create(new Part("DN50"));
-          tx.setRoot(Root.of("old-catalogue", Part.class), article);
-          tx.setRoot(Root.of("old-ship", Order.class), tx.create(new Order(article)));
+          Table<Part> parts = tx.createTable(Part.class);
+          IntStream.range(0, 300).forEach(i -> parts.create(tx, new Part("DN" + i)));
+          Ref<Part> loose = tx.createApart(new Part("loose"));
+          var catalogue = new Catalogue(parts, List.of(loose));
+          tx.setRoot(OLD_CATALOGUE, tx.create(catalogue));
+          buildShip(tx, catalogue, tx.create(new Part("own"), loose));
         });
     area("create", "catalogue");
+    area("grant", "catalogue", "everyone", "read");
     area("copy", "catalogue", "old-catalogue", "catalogue", "--leave-references");
+    return db;
+  }
 
-    area("copy", "ferry", "old-ship", "ship", "--share=catalogue", "--leave-references");
+  private static void buildShip(ObjectTransaction tx, Catalogue catalogue, Ref<Part> own) {
+    Table<Order> orders = tx.createTable(Order.class, BY_PART);
+    RefSet<Part> spares = tx.createSet(Part.class);
+    for (Ref<Part> article : catalogue.parts().all(tx).toList()) {
+      orders.create(tx, new Order(article));
+      spares.add(tx, article);
+    }
+    var ship = new Ship(orders, spares, own, catalogue.loose().getFirst());
+    tx.setRoot(Root.of("old-ship", Ship.class), tx.create(ship));
+  }
 
-    assertThat(db.<Order>read(view -> view.get(view.root(Root.of("ship", Order.class)))).part())
-        .isEqualTo(db.<Ref<Part>>read(view -> view.root(Root.of("catalogue", Part.class))));
+  private static void assertUsesTheCatalogue(Keelson db) {
+    db.write(
+        view -> {
+          Ship ship = view.get(view.root(SHIP));
+          Catalogue catalogue = view.get(view.root(CATALOGUE));
+          List<Ref<Part>> articles = catalogue.parts().all(view).toList();
+          assertThat(articles).hasSize(300).allMatch(article -> ship.orders().where(view, BY_PART, article).count() == 1);
+          assertThat(ship.spares().stream(view)).containsExactlyInAnyOrderElementsOf(articles);
+          assertThat(ship.loose()).isEqualTo(catalogue.loose().getFirst());
+          assertThat(view.get(ship.own())).isEqualTo(new Part("own"));
+        });
   }
 }

@@ -163,10 +163,11 @@ final class Block {
       }
       case Line.Root root -> {
         Roots.checkName(root.name());
-        // An export may have these: for alternatives, an import of 0.4.0, and sessions' files.
+        // An export may have these: for alternatives, an import of 0.4.0, sessions' files and copies.
         if (ReservedRoots.contains(root.name())
             && !root.name().equals(ReservedRoots.ALTERNATIVES)
             && !root.name().equals(ReservedRoots.SEALS)
+            && !root.name().startsWith(ReservedRoots.COUNTERPARTS)
             && !root.name().startsWith(ReservedRoots.UNFINISHED_IMPORT)) {
           throw ReservedRoots.refusal(root.name());
         }

@@ -1,5 +1,6 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.client.internal.table.Counterparts;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
@@ -64,6 +65,14 @@ final class SelectedObjects {
       }
       roots.remove(Upkeep.ROOT);
       roots.remove(ReservedRoots.SEALS);
+      snapshot.roots().forEach((name, id) -> {
+        if (name.startsWith(ReservedRoots.COUNTERPARTS)) { // It means nothing under other ids.
+          roots.remove(name);
+          if (snapshot.get(id) instanceof byte[] value && Counterparts.isOne(id, value)) {
+            unfinished.add(id);
+          }
+        }
+      });
       Map<String, CopyJournal> copies = CopyJournal.all(snapshot);
       copies.forEach(
           (name, journal) -> {

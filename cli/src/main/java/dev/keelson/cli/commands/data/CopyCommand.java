@@ -12,10 +12,8 @@ import dev.keelson.client.internal.table.Copier;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,13 +43,13 @@ public final class CopyCommand extends Subcommand {
   @Option(
       names = "--share",
       paramLabel = "ROOT|ID",
-      description = "An object, or a table with its members, that is referred to and not copied.")
+      description = "An object, or a table with its members, that is referred to and not copied. One in another area stands for all of that area. If it is a copy, references to its original lead to it.")
   private List<String> shared = new ArrayList<>();
 
   @Option(
       names = "--leave-references",
       description =
-          "Copy even if other roots lead into the ship. They keep leading to the original.")
+          "Copy even if other roots lead into it. They keep leading to the original, until they are copied with --share NEW_ROOT.")
   private boolean leavesReferences;
 
   @Mixin private ConnectionOptions connection;
@@ -67,11 +65,11 @@ public final class CopyCommand extends Subcommand {
       Copier.Shared kept;
       try (Snapshot view = admin.database().snapshot()) {
         start = view.root(root).orElseThrow(() -> new CommandException("There is no root " + root));
-        kept = findShared(view, rights);
+        kept = findShared(view, rights, start);
         checkNothingIsStranded(view, kept);
       }
       Copier.discard(admin.database(), newRoot);
-      Copier.copy(admin.database(), start, newRoot, kept);
+      Copier.copy(admin.database(), start, newRoot, kept, leavesReferences);
     }
     out().println(printable("Copied %s to %s, in the area %s.".formatted(root, newRoot, area)));
     out()
@@ -79,8 +77,8 @@ public final class CopyCommand extends Subcommand {
     return 0;
   }
 
-  private Copier.Shared findShared(Snapshot view, Rights rights) {
-    Set<Long> ids = new HashSet<>();
+  private Copier.Shared findShared(Snapshot view, Rights rights, long start) {
+    List<Long> ids = new ArrayList<>();
     for (String name : shared) {
       long id = ObjectNames.idOf(view, name);
       ids.add(id);
@@ -88,7 +86,7 @@ public final class CopyCommand extends Subcommand {
         err().println(printable(name + " is in no area, so no group can read it."));
       }
     }
-    return new Copier.Shared(ids, Set.of());
+    return Copier.Shared.catalogues(view, ids, start);
   }
 
   private void checkNothingIsStranded(Snapshot view, Copier.Shared kept) {
@@ -98,7 +96,8 @@ public final class CopyCommand extends Subcommand {
       throw new CommandException(
           ("Nothing was copied. The root %s leads to object %d, which would be copied, and would"
                   + " go on leading to the original. If that is a catalogue's, give --share."
-                  + " Otherwise remove the reference, or give --leave-references.")
+                  + " If you are copying a catalogue, give --leave-references, and then --share the"
+                  + " copy for each ship. Otherwise remove the reference, or give --leave-references.")
               .formatted(found.get().root(), found.get().object()));
     }
   }

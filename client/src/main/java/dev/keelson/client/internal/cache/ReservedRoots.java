@@ -19,6 +19,9 @@ public final class ReservedRoots {
   public static final String UNFINISHED_IMPORT = "keelson.unfinished-import.";
   public static final String UNFINISHED_COPY = "keelson.copy/";
 
+  /** Begins the roots of the records of which objects a copy made of which. */
+  public static final String COUNTERPARTS = "keelson.copied/";
+
   /** A transaction that the library can use for its own roots and objects. */
   public interface Writer {
     void allowReserved();
@@ -30,6 +33,7 @@ public final class ReservedRoots {
     return name.equals(TABLES)
         || name.equals(ALTERNATIVES)
         || name.equals(SEALS)
+        || name.startsWith(COUNTERPARTS)
         || isOfJournal(name);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -55,8 +56,35 @@ public final class Copier {
    *
    * @param ids objects, of which a table stands for its members too
    * @param types stored names
+   * @param areas those of which all is shared
+   * @param copies earlier ones, which are referred to in place of their originals
    */
-  public record Shared(Set<Long> ids, Set<String> types) {}
+  public record Shared(Set<Long> ids, Set<String> types, Set<String> areas, List<Counterparts> copies) {
+    public Shared(Set<Long> ids, Set<String> types) {
+      this(ids, types, Set.of(), List.of());
+    }
+
+    /** For a ship that moves: each catalogue stands for its area, and for what it is a copy of. */
+    public static Shared catalogues(View view, List<Long> ids, long ship) {
+      Set<String> areas = new HashSet<>();
+      ids.forEach(id -> areas.add(BaseView.areaOf(view, id)));
+      areas.remove(Rights.NO_AREA);
+      areas.remove(BaseView.areaOf(view, ship));
+      List<Counterparts> copies =
+          ids.stream().flatMap(id -> Counterparts.ofCopyWith(view, id).stream()).toList();
+      return new Shared(Set.copyOf(ids), Set.of(), areas, copies);
+    }
+
+    /** The shared object that stands for this one, or 0. */
+    long counterpartOf(long id) {
+      for (Counterparts copy : copies) {
+        if (copy.of(id) != 0) {
+          return copy.of(id);
+        }
+      }
+      return 0;
+    }
+  }
 
   /** What a connection does for bulk loads. */
   public interface Loader {
@@ -90,6 +118,11 @@ public final class Copier {
 
   /** Copies what an object leads to, names the copy, and returns its id. */
   public static long copy(Database database, long start, String name, Shared shared) {
+    return copy(database, start, name, shared, false);
+  }
+
+  /** The same, and if asked it records its {@link Counterparts}. */
+  public static long copy(Database database, long start, String name, Shared shared, boolean isRecorded) {
     if (ReservedRoots.contains(name)) {
       throw ReservedRoots.refusal(name);
     }
@@ -101,7 +134,7 @@ public final class Copier {
         throw new NoSuchObjectException(
             "Object " + start + " was deleted, or is itself to stay shared");
       }
-      return new Copier(job, (Loader) database, name, source, graph).run(start);
+      return new Copier(job, (Loader) database, name, source, graph).run(start, isRecorded);
     }
   }
 
@@ -190,7 +223,7 @@ public final class Copier {
     }
   }
 
-  private long run(long start) {
+  private long run(long start, boolean isRecorded) {
     begin();
     try {
       loadObjects();
@@ -204,6 +237,9 @@ public final class Copier {
             Stream.of(sharedTargets).forEach(upkeep::requireTarget);
             upkeep.applyIn(tx);
             tx.setRoot(name, copyOf(start));
+            if (isRecorded) {
+              new Counterparts(graph.objects, newPages).write(tx, start);
+            }
             tx.setMessage("Set the root of a copy");
             Objects.requireNonNull(CopyJournal.find(tx, name)).in(State.COMPLETE).write(tx);
           });
@@ -257,7 +293,7 @@ public final class Copier {
   private long copyOf(long id) {
     return Ids.isValid(id) && graph.objects.contains(id)
         ? Ids.of(Objects.requireNonNull(newPages.get(Ids.page(id))), Ids.slot(id))
-        : id;
+        : graph.keptFor(id);
   }
 
   private LongStream originalsOn(Collection<Long> pages) {

@@ -43,6 +43,9 @@ final class Originals {
   private final String destination;
   private final PageMasks met = new PageMasks();
 
+  /** Those of them that have a shared counterpart. */
+  private final PageMasks replaced = new PageMasks();
+
   /** By table, one of its members that stays shared although the table does not. */
   private final Map<Long, Long> sharedMembers = new TreeMap<>();
 
@@ -80,6 +83,25 @@ final class Originals {
     return OptionalLong.empty();
   }
 
+  /** What the copy refers to for an object that it does not take. */
+  long keptFor(long id) {
+    return Ids.isValid(id) && replaced.contains(id) ? shared.counterpartOf(id) : id;
+  }
+
+  /** Tells whether a shared copy stands for this object, and refuses if that should and cannot. */
+  private boolean replace(long id, long table) {
+    long counterpart = shared.counterpartOf(id);
+    if (counterpart != 0 && view.get(counterpart) != null) {
+      replaced.add(id);
+      return true;
+    } else if (counterpart != 0 || shared.counterpartOf(table) != 0) {
+      throw new IllegalArgumentException(
+          "Object %d is in the original of a shared catalogue, but %s. Change the references to it, or copy the catalogue again."
+              .formatted(id, counterpart == 0 ? "was not copied with it" : "its copy was deleted"));
+    }
+    return false;
+  }
+
   private void checkIsNotCopiedWhole(long table, long member) {
     if (met.contains(table) && view.get(member) instanceof byte[] value) {
       throw new IllegalArgumentException(
@@ -111,12 +133,14 @@ final class Originals {
   private void visit(long id) {
     byte[] value = view.get(id);
     long table = Membership.tableOf(value);
-    if (value == null || shared.ids().contains(table)) {
+    if (value == null || shared.ids().contains(table) || shared.areas().contains(BaseView.areaOf(view, id))) {
       return;
     } else if (shared.ids().contains(id) || shared.types().contains(forms.typeOf(value))) {
       if (table != 0) {
         sharedMembers.putIfAbsent(table, id);
       }
+      return;
+    } else if (replace(id, table)) {
       return;
     }
     if (table != 0 && !follows(id, table)) {
@@ -138,14 +162,19 @@ final class Originals {
               });
     } else if (forms.typeOf(value).equals(IndexId.SET)) {
       sets.add(id);
-      membersOf(id).filter(member -> follows(id, member)).forEach(this::meet);
+      membersOf(id).filter(member -> meets(id, member)).forEach(this::meet);
     } else {
       // A member's first reference is its mark.
       LongStream.of(forms.references(value))
           .skip(table == 0 ? 0 : 1)
-          .filter(target -> follows(id, target))
+          .filter(target -> meets(id, target))
           .forEach(this::meet);
     }
+  }
+
+  /** What has a counterpart is never taken, so meeting it is safe from anywhere. */
+  private boolean meets(long holder, long target) {
+    return follows(holder, target) || shared.counterpartOf(target) != 0;
   }
 
   private boolean follows(long holder, long target) {
