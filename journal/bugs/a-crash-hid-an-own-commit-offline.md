@@ -50,3 +50,18 @@ A commit whose note is late now also writes it without a sync, on another thread
 
 What is left needs the machine to lose power during the stall, or a disk that refuses or holds up the write itself. Giving up 3 was weighed again and not taken: the manual promises that commits go on beside a hung disk, and unsaved edits cannot be recomputed while a cache can.
 A note in mapped memory would outlast refused writes too, but not a power cut. It was not built, since Java 21 cannot unmap it and a failing disk then raises a signal.
+
+## Narrowed again: what the library could have known
+
+The argument above assumes that the client has one disk, and that the next run reads all that is on it. Neither was always so.
+
+- **Other storage.** A cache file often lies on a network drive or a stick, and a program can end while the machine stays up. If the disk takes neither the save, the note nor the erasure, the commit now leaves an empty `ErasureMark` in the folder for temporary files. The next run erases the file, and a save that catches up removes the mark. A `close` that cannot erase leaves one too.
+- **A note that cannot be read counted as none.** After an I/O error the next run went on with a warning, and showed what the note would have refused. It now erases the file. Refusing to connect would have kept the cache, but a cache can be fetched again.
+
+The mark has no content, so there is nothing to tear or to check, and it is not synced: that folder seldom outlasts a restart. A second full note there would have kept the rest of the cache readable, at the price of two notes to reconcile.
+
+**Cost.** One look at that folder at each start, and up to 0.5 s more for the first commit in a stall. A program whose note stays unreadable starts with an empty cache each time. So does one for which another user of the machine plants a mark.
+
+**What nobody could know** is the case in which no storage takes a write, or the power cut also clears the temporary files. That is run B, and `aCrashWhileTheDiskTakesNoWriteHidesNoCommit` is still expected to fail.
+
+**Tests.** `CrashAfterCommitTest.aCrashWhileOnlyTheCachesDiskTakesNoWriteHidesNoCommit` and `aNoteThatCannotBeReadHidesNoCommit`.

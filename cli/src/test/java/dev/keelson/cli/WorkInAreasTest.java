@@ -1,23 +1,23 @@
 package dev.keelson.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.keelson.cli.Run.keelson;
-import dev.keelson.client.DanglingReferenceException;
-import dev.keelson.objects.ObjectTransaction;
-import dev.keelson.objects.RefSet;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Table;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -66,7 +66,8 @@ class WorkInAreasTest extends AreaFixture {
 
   record Ship(Table<Order> orders, RefSet<Part> spares, Ref<Part> own, Ref<Part> loose) {}
 
-  private static final Root<Ref<Catalogue>> OLD_CATALOGUE = Root.of("old-catalogue", Catalogue.class);
+  private static final Root<Ref<Catalogue>> OLD_CATALOGUE =
+      Root.of("old-catalogue", Catalogue.class);
   private static final Root<Ref<Catalogue>> CATALOGUE = Root.of("catalogue", Catalogue.class);
   private static final Root<Ref<Ship>> SHIP = Root.of("ship", Ship.class);
 
@@ -77,8 +78,12 @@ class WorkInAreasTest extends AreaFixture {
     copyShip().succeeds();
 
     assertUsesTheCatalogue(open(yard()));
-    assertThat(db.<Long>read(view -> view.get(view.root(OLD_CATALOGUE)).parts().all(view).count())).isEqualTo(300);
-    assertThatThrownBy(() -> db.write(tx -> tx.get(tx.root(CATALOGUE)).parts().all(tx).toList().forEach(tx::delete)))
+    assertThat(db.<Long>read(view -> view.get(view.root(OLD_CATALOGUE)).parts().all(view).count()))
+        .isEqualTo(300);
+    assertThatThrownBy(
+            () ->
+                db.write(
+                    tx -> tx.get(tx.root(CATALOGUE)).parts().all(tx).toList().forEach(tx::delete)))
         .isInstanceOf(DanglingReferenceException.class);
     keelson("check", cluster.at()).succeeds();
   }
@@ -97,10 +102,14 @@ class WorkInAreasTest extends AreaFixture {
   void articleThatTheCatalogueLacksStopsTheCopy() {
     Keelson db = shipWithACopiedCatalogue();
     Ref<Order> late =
-        db.update(tx -> {
-          Ref<Part> article = tx.get(tx.root(OLD_CATALOGUE)).parts().create(tx, new Part("late"));
-          return tx.get(tx.root(Root.of("old-ship", Ship.class))).orders().create(tx, new Order(article));
-        });
+        db.update(
+            tx -> {
+              Ref<Part> article =
+                  tx.get(tx.root(OLD_CATALOGUE)).parts().create(tx, new Part("late"));
+              return tx.get(tx.root(Root.of("old-ship", Ship.class)))
+                  .orders()
+                  .create(tx, new Order(article));
+            });
     copyShip("--leave-references").failsWith("was not copied with it");
 
     db.write(tx -> tx.delete(late));
@@ -133,7 +142,15 @@ class WorkInAreasTest extends AreaFixture {
   }
 
   private Run copyShip(String... options) {
-    return keelson("area", "copy", "ferry", "old-ship", "ship", "--share=catalogue", List.of(options), cluster.at());
+    return keelson(
+        "area",
+        "copy",
+        "ferry",
+        "old-ship",
+        "ship",
+        "--share=catalogue",
+        List.of(options),
+        cluster.at());
   }
 
   /** The ship's own part lies on a page of the catalogue. */
@@ -171,7 +188,9 @@ class WorkInAreasTest extends AreaFixture {
           Ship ship = view.get(view.root(SHIP));
           Catalogue catalogue = view.get(view.root(CATALOGUE));
           List<Ref<Part>> articles = catalogue.parts().all(view).toList();
-          assertThat(articles).hasSize(300).allMatch(article -> ship.orders().where(view, BY_PART, article).count() == 1);
+          assertThat(articles)
+              .hasSize(300)
+              .allMatch(article -> ship.orders().where(view, BY_PART, article).count() == 1);
           assertThat(ship.spares().stream(view)).containsExactlyInAnyOrderElementsOf(articles);
           assertThat(ship.loose()).isEqualTo(catalogue.loose().getFirst());
           assertThat(view.get(ship.own())).isEqualTo(new Part("own"));

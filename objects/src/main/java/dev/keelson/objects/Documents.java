@@ -1,11 +1,11 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.client.internal.table.TableHook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.table.TableHook;
 import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;

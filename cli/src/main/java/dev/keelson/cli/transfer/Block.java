@@ -163,7 +163,8 @@ final class Block {
       }
       case Line.Root root -> {
         Roots.checkName(root.name());
-        // An export may have these: for alternatives, an import of 0.4.0, sessions' files and copies.
+        // An export may have these: for alternatives, an import of 0.4.0, sessions' files and
+        // copies.
         if (ReservedRoots.contains(root.name())
             && !root.name().equals(ReservedRoots.ALTERNATIVES)
             && !root.name().equals(ReservedRoots.SEALS)

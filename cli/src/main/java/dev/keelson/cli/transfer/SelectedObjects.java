@@ -1,6 +1,5 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.client.internal.table.Counterparts;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
@@ -9,6 +8,7 @@ import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.CopyJournal;
+import dev.keelson.client.internal.table.Counterparts;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;
@@ -65,14 +65,18 @@ final class SelectedObjects {
       }
       roots.remove(Upkeep.ROOT);
       roots.remove(ReservedRoots.SEALS);
-      snapshot.roots().forEach((name, id) -> {
-        if (name.startsWith(ReservedRoots.COUNTERPARTS)) { // It means nothing under other ids.
-          roots.remove(name);
-          if (snapshot.get(id) instanceof byte[] value && Counterparts.isOne(id, value)) {
-            unfinished.add(id);
-          }
-        }
-      });
+      snapshot
+          .roots()
+          .forEach(
+              (name, id) -> {
+                if (name.startsWith(
+                    ReservedRoots.COUNTERPARTS)) { // It means nothing under other ids.
+                  roots.remove(name);
+                  if (snapshot.get(id) instanceof byte[] value && Counterparts.isOne(id, value)) {
+                    unfinished.add(id);
+                  }
+                }
+              });
       Map<String, CopyJournal> copies = CopyJournal.all(snapshot);
       copies.forEach(
           (name, journal) -> {

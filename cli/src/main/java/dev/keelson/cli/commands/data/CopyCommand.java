@@ -43,7 +43,8 @@ public final class CopyCommand extends Subcommand {
   @Option(
       names = "--share",
       paramLabel = "ROOT|ID",
-      description = "An object, or a table with its members, that is referred to and not copied. One in another area stands for all of that area. If it is a copy, references to its original lead to it.")
+      description =
+          "An object, or a table with its members, that is referred to and not copied. One in another area stands for all of that area. If it is a copy, references to its original lead to it.")
   private List<String> shared = new ArrayList<>();
 
   @Option(

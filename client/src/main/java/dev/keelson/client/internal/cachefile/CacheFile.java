@@ -66,6 +66,14 @@ public final class CacheFile implements Session.Participant {
   /** While syncs hang, what is only written still outlasts the program. */
   private final DiskTask unsyncedNoteWriter;
 
+  private final ErasureMark erasure;
+  private final DiskTask marker;
+
+  /** Whether the disk refused the last of those writes, and for a synced note the erasure too. */
+  private volatile boolean wasNoteRefused;
+
+  private volatile boolean wasUnsyncedNoteRefused;
+
   private final CacheLoader loader;
   private final DiskTask loading;
   private final RecurringTask upkeep;
@@ -119,7 +127,14 @@ public final class CacheFile implements Session.Participant {
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
     this.unsyncedNoteWriter =
-        new DiskTask(session.platform, THREAD, UNSYNCED_PATIENCE_NANOS, this::writeNote);
+        new DiskTask(
+            session.platform,
+            THREAD,
+            UNSYNCED_PATIENCE_NANOS,
+            () -> wasUnsyncedNoteRefused = !writeNote());
+    this.erasure = new ErasureMark(path, this::lacksLastCommit);
+    this.marker =
+        new DiskTask(session.platform, THREAD, UNSYNCED_PATIENCE_NANOS, erasure::setIfNeeded);
     this.loader =
         new CacheLoader(
             session,
@@ -177,10 +192,19 @@ public final class CacheFile implements Session.Participant {
   private void awaitSaved(Cache cache, Deadline deadline) {
     long commit = Math.min(lastCommitIn(cache), session.callInOrder(cache.picture::required));
     ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
-    if (lacks(cache, commit)
-        && !noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()))) {
-      unsyncedNoteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
+    if (lacks(cache, commit) && !isNotedOrErased(deadline)) {
+      marker.runAndAwait(waitUntil(deadline));
     }
+  }
+
+  private boolean isNotedOrErased(Deadline deadline) {
+    return noteWriter.runAndAwait(waitUntil(deadline))
+        ? !wasNoteRefused
+        : unsyncedNoteWriter.runAndAwait(waitUntil(deadline)) && !wasUnsyncedNoteRefused;
+  }
+
+  private static long waitUntil(Deadline deadline) {
+    return Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos());
   }
 
   /** Hurries what is still to be loaded in the background, and waits until the deadline. */
@@ -302,8 +326,11 @@ public final class CacheFile implements Session.Participant {
         LOG.log(
             Level.WARNING,
             "The cache file " + path + " lacks this client's commits, and cannot be erased: " + e);
+        wasNoteRefused = true;
+        return;
       }
     }
+    wasNoteRefused = false;
   }
 
   private void closeUnattended() {
@@ -328,6 +355,7 @@ public final class CacheFile implements Session.Participant {
           message += " The file lacked this client's commits, so it was erased.";
         } catch (IOException stuck) {
           e.addSuppressed(stuck);
+          erasure.setIfNeeded();
           message += " The file lacks this client's commits. Delete it before working offline.";
         }
       }
@@ -358,8 +386,9 @@ public final class CacheFile implements Session.Participant {
   }
 
   private void load(Deadline atOnce) throws IOException {
-    if (ownCommit.isOfOtherHistory()) {
+    if (erasure.wasLeft() || ownCommit.isOfOtherHistory()) {
       startAfresh(saving);
+      erasure.removeUnlessNeeded();
     }
     saving.remember(areas.read());
     loader.restorePicture(saving, ownCommit);
@@ -446,6 +475,7 @@ public final class CacheFile implements Session.Participant {
         session.runInOrder(save::end);
       }
     }
+    erasure.removeUnlessNeeded();
     areas.update(cache.toldRights());
     if (occasion == Occasion.OWN_WORK) {
       log.sync();

@@ -33,6 +33,8 @@ final class OwnCommitNote {
    */
   record Commits(long identity, long number, long after, @Nullable ObjectSet written) {}
 
+  private static final Commits NONE = new Commits(0, 0, 0, null);
+
   /** The note always has room for this many pages. */
   private static final int RESERVED_PAGES = 1000;
 
@@ -44,14 +46,20 @@ final class OwnCommitNote {
 
   private final Path path;
   private volatile @Nullable RandomAccessFile file;
-  private Commits noted = new Commits(0, 0, 0, null);
+  private Commits noted;
 
-  /** The client does without a note that it cannot open. Another program's file stays as it is. */
+  /**
+   * The client does without a note that it cannot open. One that it cannot read may name any
+   * commit. Another program's file stays as it is.
+   */
   OwnCommitNote(Path cacheFile) {
     path = cacheFile.resolveSibling(cacheFile.getFileName() + ".commit");
+    noted = new Commits(0, OTHER_HISTORY, 0, null);
     try {
+      if (!read()) {
+        throw new IOException("another file is in the way");
+      }
       RecordFile.createPrivate(path);
-      read();
       file = new RandomAccessFile(path.toFile(), "rw");
       overwrite(file);
     } catch (IOException e) {
@@ -160,16 +168,21 @@ final class OwnCommitNote {
     return written.toSet();
   }
 
-  private void read() throws IOException {
-    if (FileFacts.isRegularFile(path) && Files.size(path) == 0) {
-      return;
-    }
-    if (!FileFacts.isRegularFile(path) || Files.size(path) < HEAD_BYTES || !startsWithMagic()) {
-      throw new IOException("another file is in the way");
+  /** Tells whether the name is free or the note's. */
+  private boolean read() throws IOException {
+    boolean isFree =
+        !FileFacts.isTaken(path) || (FileFacts.isRegularFile(path) && Files.size(path) == 0);
+    if (isFree
+        || !FileFacts.isRegularFile(path)
+        || Files.size(path) < HEAD_BYTES
+        || !startsWithMagic()) {
+      noted = NONE;
+      return isFree;
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path)).position(Long.BYTES);
     noted =
         new Commits(content.getLong(), content.getLong(), content.getLong(), readWritten(content));
+    return true;
   }
 
   private boolean startsWithMagic() throws IOException {

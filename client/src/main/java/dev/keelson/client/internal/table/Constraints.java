@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.table;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.View;
@@ -9,6 +7,8 @@ import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +68,12 @@ final class Constraints {
     }
     if (!fields.equals(stored.fields())) {
       var spec = new IndexSpec(stored.kind(), List.copyOf(fields), stored.restricts());
-      refuseOthers(KeyQuery.startingWith(reader, table, index, spec, seen), index, key, member, holder -> false);
+      refuseOthers(
+          KeyQuery.startingWith(reader, table, index, spec, seen),
+          index,
+          key,
+          member,
+          holder -> false);
     }
   }
 
@@ -78,7 +83,8 @@ final class Constraints {
         && !reader.fieldsOf(member).at(field).stream().allMatch(KeyField::isDate);
   }
 
-  private void refuseOthers(Entries.Scan holders, StoredIndex index, TableKey key, long member, LongPredicate givesUp) {
+  private void refuseOthers(
+      Entries.Scan holders, StoredIndex index, TableKey key, long member, LongPredicate givesUp) {
     for (Entry holder = holders.next(); holder != null; holder = holders.next()) {
       if (holder.id() != member && !givesUp.test(holder.id())) {
         throw new DuplicateKeyException(

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.table;
 
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -21,6 +20,7 @@ import dev.keelson.client.internal.table.CopyJournal.State;
 import dev.keelson.client.internal.txn.AreaChoice;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Writer;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Write;
@@ -59,7 +59,8 @@ public final class Copier {
    * @param areas those of which all is shared
    * @param copies earlier ones, which are referred to in place of their originals
    */
-  public record Shared(Set<Long> ids, Set<String> types, Set<String> areas, List<Counterparts> copies) {
+  public record Shared(
+      Set<Long> ids, Set<String> types, Set<String> areas, List<Counterparts> copies) {
     public Shared(Set<Long> ids, Set<String> types) {
       this(ids, types, Set.of(), List.of());
     }
@@ -122,7 +123,8 @@ public final class Copier {
   }
 
   /** The same, and if asked it records its {@link Counterparts}. */
-  public static long copy(Database database, long start, String name, Shared shared, boolean isRecorded) {
+  public static long copy(
+      Database database, long start, String name, Shared shared, boolean isRecorded) {
     if (ReservedRoots.contains(name)) {
       throw ReservedRoots.refusal(name);
     }

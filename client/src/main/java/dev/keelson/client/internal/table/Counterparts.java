@@ -21,8 +21,8 @@ import java.util.TreeMap;
  * copies of ships that still refer to the original can refer to its copy.
  *
  * <p>It is stored outside all areas, under a root that ends with the id of the copy's first object.
- * The value is its own id, and then for each page of the original: the step from the last such page,
- * the new page, and the slots that were not copied.
+ * The value is its own id, and then for each page of the original: the step from the last such
+ * page, the new page, and the slots that were not copied.
  */
 public final class Counterparts {
   private final PageMasks originals;
@@ -43,16 +43,18 @@ public final class Counterparts {
   /** Those of the recorded copy that made this object, if there is one. */
   static List<Counterparts> ofCopyWith(View view, long object) {
     List<Counterparts> found = new ArrayList<>();
-    view.roots().forEach((root, id) -> {
-      if (root.startsWith(ReservedRoots.COUNTERPARTS)
-          && view.get(id) instanceof byte[] value
-          && isOne(id, value)) {
-        Counterparts copy = decode(value);
-        if (copy.hasMade(object)) {
-          found.add(copy);
-        }
-      }
-    });
+    view.roots()
+        .forEach(
+            (root, id) -> {
+              if (root.startsWith(ReservedRoots.COUNTERPARTS)
+                  && view.get(id) instanceof byte[] value
+                  && isOne(id, value)) {
+                Counterparts copy = decode(value);
+                if (copy.hasMade(object)) {
+                  found.add(copy);
+                }
+              }
+            });
     return found;
   }
 

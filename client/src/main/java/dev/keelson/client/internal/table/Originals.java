@@ -133,7 +133,9 @@ final class Originals {
   private void visit(long id) {
     byte[] value = view.get(id);
     long table = Membership.tableOf(value);
-    if (value == null || shared.ids().contains(table) || shared.areas().contains(BaseView.areaOf(view, id))) {
+    if (value == null
+        || shared.ids().contains(table)
+        || shared.areas().contains(BaseView.areaOf(view, id))) {
       return;
     } else if (shared.ids().contains(id) || shared.types().contains(forms.typeOf(value))) {
       if (table != 0) {

@@ -204,7 +204,10 @@ public final class Upkeep {
         entry -> constraints.checkUnique(entry.table, entry.index, entry.key, entry.member));
     added.stream()
         .filter(entry -> isInMicroseconds.test(entry.member))
-        .forEach(entry -> constraints.checkUniqueInMicroseconds(entry.table, entry.index, entry.key, entry.member));
+        .forEach(
+            entry ->
+                constraints.checkUniqueInMicroseconds(
+                    entry.table, entry.index, entry.key, entry.member));
     Map<Long, Long> tablesOfTargets = new HashMap<>();
     Set<Use> uses = new LinkedHashSet<>();
     for (Move move : moves) {

@@ -1,12 +1,14 @@
 package dev.keelson.client.internal.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.client.internal.cachefile.ErasureMark;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.io.IOException;
@@ -141,7 +143,39 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(cluster.model.at(X, commit).bytes()).isEqualTo(bytes(7));
   }
 
-  /** The same bytes are left by a crash just before the commit. */
+  @Test
+  void aCrashWhileOnlyTheCachesDiskTakesNoWriteHidesNoCommit() throws IOException {
+    Database laptop = returningLaptop();
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(4); // Its save, the periodic one, and both writes of the note.
+    increment(laptop, X);
+
+    Path mark = ErasureMark.pathFor(folder.toRealPath().resolve("ship"));
+    Path ofCopy = ErasureMark.pathFor(folder.toRealPath().resolve("crashed0"));
+    Files.move(mark, ofCopy);
+    assertThat(afterCrash(unsaved, view -> value(view, X) == 0)).isFalse();
+    assertThat(ofCopy).doesNotExist();
+  }
+
+  @Test
+  void aNoteThatCannotBeReadHidesNoCommit() throws IOException {
+    returningLaptop().close();
+    Path copy = Files.write(folder.resolve("copy"), file());
+    // Every look at a link that leads to itself fails, as at a file on a failing disk.
+    Files.createSymbolicLink(folder.resolve("copy.commit"), Path.of("copy.commit"));
+    refuseSessions(cluster);
+
+    assertThatThrownBy(
+            () ->
+                value(
+                    cluster
+                        .connect(options().withCacheFile(copy).withTimeout(Duration.ofMillis(1)))
+                        .offline(),
+                    X))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  /** No disk takes a write here, so the same bytes are left by a crash just before the commit. */
   @Test
   @ExpectedToFail(withExceptions = HiddenCommit.class)
   void aCrashWhileTheDiskTakesNoWriteHidesNoCommit() throws IOException {

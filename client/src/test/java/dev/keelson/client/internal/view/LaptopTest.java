@@ -132,7 +132,7 @@ abstract class LaptopTest extends ScriptedTest {
     return version.kind() == Version.Kind.DELETED ? null : version.bytes();
   }
 
-  private static void refuseSessions(ScriptedCluster of) {
+  static void refuseSessions(ScriptedCluster of) {
     of.always(
         Request.Open.class,
         open -> {

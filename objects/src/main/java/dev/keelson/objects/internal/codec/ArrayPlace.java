@@ -24,7 +24,9 @@ final class ArrayPlace {
   /** A new value, and the way to it. */
   private record Part(JsonNode value, @Nullable Part parent, Object step) {
     String path() {
-      return parent == null ? "" : parent.path() + (step instanceof Integer ? "[" + step + "]" : "." + step);
+      return parent == null
+          ? ""
+          : parent.path() + (step instanceof Integer ? "[" + step + "]" : "." + step);
     }
   }
 
@@ -55,7 +57,8 @@ final class ArrayPlace {
     }
     for (var field : stored.properties()) {
       if (field.getValue().isContainerNode()) {
-        ArrayPlace below = fields.computeIfAbsent(fieldOf(stored, field.getKey()), absent -> new ArrayPlace());
+        ArrayPlace below =
+            fields.computeIfAbsent(fieldOf(stored, field.getKey()), absent -> new ArrayPlace());
         below.add(field.getValue());
         isMixedAnywhere |= below.isMixedAnywhere;
       }
@@ -72,10 +75,17 @@ final class ArrayPlace {
       if (changeOfKind(lists, isInElement) instanceof String change) {
         return change;
       }
-      boolean arePairs = isInSet && elements.isMixedAnywhere && allArrays().stream().allMatch(array -> array.size() == 2);
-      String change = arePairs
+      boolean arePairs =
+          isInSet
+              && elements.isMixedAnywhere
+              && allArrays().stream().allMatch(array -> array.size() == 2);
+      String change =
+          arePairs
               ? changeInPairs(lists)
-              : elements.changeAmong(elementsOf(lists, 0, Integer.MAX_VALUE), true, allArrays().stream().allMatch(Document::isSet));
+              : elements.changeAmong(
+                  elementsOf(lists, 0, Integer.MAX_VALUE),
+                  true,
+                  allArrays().stream().allMatch(Document::isSet));
       if (change != null) {
         return change;
       }
@@ -84,12 +94,15 @@ final class ArrayPlace {
     for (Part part : next) {
       for (var field : part.value.properties()) {
         if (fields.get(fieldOf(part.value, field.getKey())) instanceof ArrayPlace place) {
-          below.computeIfAbsent(place, absent -> new ArrayList<>()).add(new Part(field.getValue(), part, field.getKey()));
+          below
+              .computeIfAbsent(place, absent -> new ArrayList<>())
+              .add(new Part(field.getValue(), part, field.getKey()));
         }
       }
     }
     for (var place : below.entrySet()) {
-      if (place.getKey().changeAmong(place.getValue(), isInElement, false) instanceof String change) {
+      if (place.getKey().changeAmong(place.getValue(), isInElement, false)
+          instanceof String change) {
         return change;
       }
     }
@@ -102,7 +115,8 @@ final class ArrayPlace {
       for (JsonNode pair : allArrays()) {
         place.add(pair.path(side));
       }
-      if (place.changeAmong(elementsOf(pairs, side, side + 1), true, false) instanceof String change) {
+      if (place.changeAmong(elementsOf(pairs, side, side + 1), true, false)
+          instanceof String change) {
         return change;
       }
     }
@@ -129,8 +143,13 @@ final class ArrayPlace {
   /** Finds a group of alike arrays that gains one kind while it loses the other. */
   private @Nullable String exchange(List<Part> next, Function<JsonNode, Object> likeness) {
     Map<List<Object>, Integer> gains = new HashMap<>();
-    allArrays().forEach(old -> gains.merge(List.of(likeness.apply(old), ArrayKind.of(old)), -1, Integer::sum));
-    next.forEach(part -> gains.merge(List.of(likeness.apply(part.value), ArrayKind.of(part.value)), 1, Integer::sum));
+    allArrays()
+        .forEach(
+            old -> gains.merge(List.of(likeness.apply(old), ArrayKind.of(old)), -1, Integer::sum));
+    next.forEach(
+        part ->
+            gains.merge(
+                List.of(likeness.apply(part.value), ArrayKind.of(part.value)), 1, Integer::sum));
     for (Part part : next) {
       Object group = likeness.apply(part.value);
       ArrayKind kind = ArrayKind.of(part.value);
@@ -138,14 +157,17 @@ final class ArrayPlace {
       if (kind != ArrayKind.UNSTATED
           && gains.getOrDefault(List.of(group, kind), 0) > 0
           && gains.getOrDefault(List.of(group, other), 0) < 0) {
-        return part.path() + RoundTrip.change(arrays.getOrDefault(other, List.of()).getFirst(), part.value);
+        return part.path()
+            + RoundTrip.change(arrays.getOrDefault(other, List.of()).getFirst(), part.value);
       }
     }
     return null;
   }
 
   private static Object elementsAsContent(JsonNode array) {
-    return array.valueStream().collect(Collectors.groupingBy(RoundTrip::content, Collectors.counting()));
+    return array
+        .valueStream()
+        .collect(Collectors.groupingBy(RoundTrip::content, Collectors.counting()));
   }
 
   private List<JsonNode> allArrays() {
