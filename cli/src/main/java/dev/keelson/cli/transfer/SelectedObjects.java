@@ -72,7 +72,7 @@ final class SelectedObjects {
                 if (name.startsWith(
                     ReservedRoots.COUNTERPARTS)) { // It means nothing under other ids.
                   roots.remove(name);
-                  if (snapshot.get(id) instanceof byte[] value && Counterparts.isOne(id, value)) {
+                  if (Counterparts.isOne(id, snapshot.get(id))) {
                     unfinished.add(id);
                   }
                 }

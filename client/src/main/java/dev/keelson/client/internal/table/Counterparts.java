@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.table;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -59,8 +60,8 @@ public final class Counterparts {
   }
 
   /** An import gives the value another id, and so voids it. */
-  public static boolean isOne(long id, byte[] value) {
-    return value.length >= Long.BYTES && ByteBuffer.wrap(value).getLong() == id;
+  public static boolean isOne(long id, byte @Nullable [] value) {
+    return value != null && value.length >= Long.BYTES && ByteBuffer.wrap(value).getLong() == id;
   }
 
   /** A copy of over a million pages may not fit an object, and is then not recorded. */
