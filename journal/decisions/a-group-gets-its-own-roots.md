@@ -27,3 +27,20 @@ A root's name often names a ship or a customer. Hiding it in the library would h
 **A name that is not there.** A denial must not read as absence, and telling the two apart would let a group try names. So every name outside its list is denied. A program that asks whether a root exists uses `roots()`.
 
 **What remains.** A group sees that some bucket changed, and the library's four fixed roots.
+
+## A second look, on paper
+
+Nothing was built, since each design fails on 0.7.0's clients, which a group may run and which know only the 64 shared buckets. A node can give such a client one of three things:
+
+| what it gets | result |
+|---|---|
+| Whole buckets | The leak. It is the group that chooses its client, so no rule for newer ones closes it |
+| Cut buckets | One version with two values, as above |
+| A denial | Its programs stop working |
+
+Cut buckets could carry a marker, with gateways refusing any commit that writes it back. That ends the lost roots. But a writer with a group's cache file would still be told that a root is absent, and so would a group after a grant.
+
+Buckets in each area have a second problem. A writer of 0.7.0 sets a root only in the shared bucket, so the area's would be stale until every writer is newer, and so would it be after that writer's undo or import.
+
+So a sound fix begins only at `oldest-client 0.8`. From there the cheapest design seems to be: deny groups the page of roots, and answer a new request with a group's own roots at a snapshot. Their transactions would still name the buckets as read, which validates them.
+Stored data, undo, export and backup would stay as they are. The answers need a place of their own in the cache, the cache file and site nodes, keyed by the group's rights, for offline and recent views. Until that setting the names stay visible.

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.table;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which object of a copy stands for which of its original. It is kept for a catalogue, so that the
