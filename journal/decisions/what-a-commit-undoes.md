@@ -43,8 +43,7 @@ The same goes for one whose object is still referred to. Keeping only that objec
 - An undo reads the log from its commit on, 4,096 commits a call, if one of its objects or the root of its sum has been written since, or if it changed no ordinary object. Otherwise it reads none.
 - A revert reads the log of its span twice, every later version of its objects, and, if it deletes anything, each object that has been written since the span began.
 - An undo that names a commit which has left the history cannot be checked. If it wrote the same things as a commit that is asked about, the answer is `SnapshotTooOldException`.
-- An undo believes objects that are unwritten since its commit. A revert does not write an object whose value stays, so such a commit can be undone after it: see the [known issues](../../docs/known-issues.md).
-  Not tried: a revert that writes the same bytes would meet claims on that object, and has nothing to write for one that was created and deleted.
+- An undo believes objects that are unwritten since its commit. So a revert [writes one of them again](../bugs/an-undo-took-back-a-reverted-commit.md) if their values all stay.
 - Both [follow each root and entry](../bugs/an-undo-took-back-an-entry-that-was-set-again.md) back through the versions of its leaf.
 
 Only [a stack of undos](../bugs/a-stack-of-undos-got-slower-with-each.md) and a long log were timed, roughly: an undo behind 180,000 commits took 0.9 s. `RevertModelTest` reverts 2,250 additions to one sum twice, and undoes that.

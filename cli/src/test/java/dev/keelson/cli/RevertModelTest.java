@@ -81,6 +81,31 @@ class RevertModelTest {
     }
   }
 
+  /** Without a sum, only the objects show that a commit was taken back. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCommitIsTakenBackTwiceThoughItsValueStayed(int seed) {
+    random.setSeed(seed);
+    for (int step = 0; step < 100; step++) {
+      switch (random.nextInt(8)) {
+        case 0, 1, 2 -> weighWithoutSum();
+        case 3, 4 -> undoSomeWork();
+        case 5 -> undoSomeReversal();
+        default -> revert(start);
+      }
+      check("after step " + step);
+    }
+  }
+
+  /** Goes there and back between two weights. */
+  private void weighWithoutSum() {
+    int part = random.nextInt(2);
+    int gain = ann.<Part>read(view -> view.get(parts.get(part))).kg > 0 ? -1 : 1;
+    long commit =
+        script.write(tx -> tx.modify(parts.get(part), old -> new Part(old.kg + gain, old.status)));
+    note(new Work(commit, true, 0, Map.of(part, gain), -1));
+  }
+
   private void run(int steps) {
     for (int step = 0; step < steps; step++) {
       switch (random.nextInt(12)) {

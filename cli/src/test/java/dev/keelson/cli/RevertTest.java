@@ -117,26 +117,53 @@ class RevertTest {
     assertThat(ann.<Span>read(view -> view.get(span)).aft).isEqualTo(50);
   }
 
-  static final class TakenBackTwice extends AssertionError {
-    private static final long serialVersionUID = 1;
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevertedCommitWhoseValueStayedCannotBeUndone(boolean changesAnother) {
+    setStatus(script, parts.get(0), "spoiled");
+    if (changesAnother) {
+      setStatus(script, parts.get(1), "spoiled");
+    }
+    long mended = setStatus(script, parts.get(0), "new");
+    revert("--apply").succeeds();
+    long reverted = ann.history().newest();
+
+    keelson("undo", mended, cluster).failsWith("undone already, by commit " + reverted);
+    assertThat(saved()).extracting(Part::status).containsOnly("new");
+
+    long back = ann.history().undo(reverted);
+    ann.history().undo(mended);
+    assertThat(saved().getFirst().status).isEqualTo("spoiled");
+    keelson("undo", back, cluster).exitsWith(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The revert does not write that object",
-      withExceptions = TakenBackTwice.class)
-  void aRevertedCommitWhoseValueStayedCannotBeUndone() {
-    setStatus(script, parts.get(0), "spoiled");
+  void norCanARevertedDeletionOfWhatTheAuthorHadCreated() {
+    Ref<Part> passing = script.update(tx -> table.create(tx, new Part(1, "passing")));
+    long deletion = script.write(tx -> tx.delete(passing));
     setStatus(script, parts.get(1), "spoiled");
-    long mended = setStatus(script, parts.get(0), "new");
+    revert("--apply").succeeds();
+    long reverted = ann.history().newest();
+
+    keelson("undo", deletion, cluster).failsWith("undone already");
+    assertThat(ann.<Long>read(view -> table.all(view).count())).isEqualTo(parts.size());
+    revert("--apply").failsWith("no commit to revert");
+
+    ann.history().undo(reverted);
+    ann.history().undo(deletion);
+    assertThat(ann.<List<Ref<Part>>>read(view -> table.all(view).toList())).contains(passing);
+  }
+
+  @Test
+  void theTraceOfARevertIsNoConflictForAnother() {
+    setStatus(script, parts.get(0), "spoiled");
+    long since = ann.history().newest();
+    ann.write(tx -> tx.modify(parts.get(0), part -> new Part(5, part.status)));
+    setStatus(script, parts.get(0), "new");
     revert("--apply").succeeds();
 
-    keelson("undo", mended, cluster);
-
-    if (saved().getFirst().status.equals("spoiled")) {
-      throw new TakenBackTwice();
-    }
-    assertThat(saved()).extracting(Part::status).containsOnly("new");
+    keelson("revert", "--author=ann", "--since", since, "--apply", cluster).succeeds();
+    assertThat(saved()).containsOnly(new Part(0, "new"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.keelson.client.internal.undo.InForce;
 import dev.keelson.client.internal.undo.LaterLinks;
 import dev.keelson.client.internal.undo.Link;
 import dev.keelson.client.internal.undo.SumNotes;
+import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.undo.UndoEvidence;
 import dev.keelson.client.internal.undo.UndoLog;
 import dev.keelson.client.internal.undo.UndoMessages;
@@ -69,6 +70,8 @@ public final class Revert {
 
   /** The commits that wrote any of the author's objects, with all that they wrote. */
   private final Map<Long, long[]> writers = new TreeMap<>();
+
+  private final Set<Long> leaversOfTraces = new HashSet<>();
 
   /** For each object, the last commit that the listener has been told of. */
   private final Map<Long, Long> told = new HashMap<>();
@@ -133,6 +136,9 @@ public final class Revert {
     long[] ids = ClientHistory.changedBy(record);
     if (Arrays.stream(ids).anyMatch(writtenByAuthor::contains)) {
       writers.put(commit, ids);
+      if (Undo.leavesTraces(UndoLog.claimedKind(record))) {
+        leaversOfTraces.add(commit);
+      }
     }
     references.note(record);
   }
@@ -246,6 +252,7 @@ public final class Revert {
       values.forEach(tx.system()::restore);
       List<Dangling> dangling = references.findDangling(tx, newestFirst, tidied);
       if (dangling.isEmpty()) {
+        newestFirst.forEach(step -> step.undo().leaveTrace(tx));
         newestFirst.forEach(step -> step.undo().keepTables(tx));
         describe(tx);
       } else {
@@ -286,7 +293,10 @@ public final class Revert {
           new PastWrites(
               reads,
               (commit, id, before, after) -> {
-                listener.accept(commit, new Change(id, before.value(), after.value()));
+                if (!leaversOfTraces.contains(commit)
+                    || !Arrays.equals(before.value(), after.value())) {
+                  listener.accept(commit, new Change(id, before.value(), after.value()));
+                }
                 told.put(id, commit);
               });
       writers.forEach(

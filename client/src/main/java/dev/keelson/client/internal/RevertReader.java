@@ -14,6 +14,7 @@ import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,7 +41,7 @@ final class RevertReader {
   record Step(long commit, Undo undo, List<Long> created, Set<Long> unlinked) {}
 
   /** One commit, with its values whole. */
-  private record Read(long commit, boolean wasUndo, List<Change> changes, Bookkeeping books) {}
+  private record Read(long commit, Undoes.Kind kind, List<Change> changes, Bookkeeping books) {}
 
   /** The commits that are being read together hold as much as one may by itself. */
   private static final class NoRoom extends RuntimeException {
@@ -124,7 +125,7 @@ final class RevertReader {
     changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return new Read(
         commit,
-        UndoLog.callsItselfUndo(record),
+        UndoLog.claimedKind(record),
         ChangeList.inOrder(changes),
         ClientHistory.bookkeepingAt(reads, commit));
   }
@@ -154,7 +155,7 @@ final class RevertReader {
           "These commits wrote more than one transaction can. Nothing was changed. Revert them in turn, first with --since %d and then with --until %d."
               .formatted(commit, commit));
     }
-    Undo undo = UndoPlan.ofPlainCommit(commit, read.wasUndo, changes, read.books);
+    Undo undo = UndoPlan.ofPlainCommit(commit, read.kind, changes, read.books);
     undo.forEachLink((earlier, later) -> unlinked.add(earlier));
     steps.put(commit, new Step(commit, undo, created, unlinked));
   }

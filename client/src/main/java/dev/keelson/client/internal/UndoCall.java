@@ -350,7 +350,7 @@ final class UndoCall {
   private Consumer<Tx> bodyFor(List<Change> changes, LongPredicate isUnlinked) {
     return UndoPlan.of(
         commit,
-        UndoLog.callsItselfUndo(record),
+        UndoLog.claimedKind(record),
         changes,
         books,
         new Alternatives(client.transactions, reads.cache()),

@@ -16,6 +16,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -125,7 +126,7 @@ final class UndoParts {
           } else if (isStructure(id, value, books)) {
             pending.remove(id);
             addStructure(new Change(id, value, null));
-          } else {
+          } else if (value != null) {
             deletedObjects.add(id);
           }
         });
@@ -174,7 +175,7 @@ final class UndoParts {
 
   /** The undo of the structures, for its roots and entries. */
   Undo links() {
-    return new Undo(commit, false, structures());
+    return new Undo(commit, Undoes.Kind.NOTHING, structures());
   }
 
   /** The objects that a part deletes. */

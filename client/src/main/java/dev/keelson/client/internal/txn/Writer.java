@@ -101,12 +101,20 @@ public final class Writer {
           if (!BaseView.isObject(id)) {
             throw new NoSuchObjectException(id + " is not an object's id");
           } else if (!Arrays.equals(view.get(id), value)) {
-            Replaced replaced = replacedAtCursor(false);
-            Write.Kind kind = value == null ? Write.Kind.DELETE : Write.Kind.PUT;
-            hook.onWrite(
-                writes.putShared(id, kind, value == null ? WriteSet.NO_VALUE : value), replaced);
+            replaceAtCursor(id, value);
           }
         });
+  }
+
+  /** Gives an object a new version, and leaves it as it is. One that is absent is deleted again. */
+  public void touch(long id) {
+    lock.run(() -> replaceAtCursor(id, view.get(id)));
+  }
+
+  private void replaceAtCursor(long id, byte @Nullable [] value) {
+    Replaced replaced = replacedAtCursor(false);
+    Write.Kind kind = value == null ? Write.Kind.DELETE : Write.Kind.PUT;
+    hook.onWrite(writes.putShared(id, kind, value == null ? WriteSet.NO_VALUE : value), replaced);
   }
 
   /**

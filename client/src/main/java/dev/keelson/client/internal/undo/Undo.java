@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.undo;
 
+import static java.util.function.Predicate.not;
+
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.History;
 import dev.keelson.client.NoSuchObjectException;
@@ -21,6 +23,7 @@ import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Undoes;
+import dev.keelson.protocol.Undoes.Kind;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -92,6 +95,9 @@ public final class Undo {
   /** An undo by release 0.3.0 may have changed the range of a node that it did not write. */
   private final boolean wasUndo;
 
+  /** Those that it wrote only to {@linkplain #leaveTrace leave a trace}, if it took others back. */
+  private final List<History.Change> traces;
+
   private LongPredicate linksLeft = target -> true;
 
   private final List<Long> changedObjects = new ArrayList<>();
@@ -99,12 +105,13 @@ public final class Undo {
   private final List<UndoRefusedException.Entry> changedEntries = new ArrayList<>();
 
   /**
+   * @param kind what the commit says that it is
    * @param changes also those to the objects that hold the roots. Each has a {@link #fingerprint}
    *     in place of its later value.
    */
-  public Undo(long commit, boolean wasUndo, List<History.Change> changes) {
+  public Undo(long commit, Kind kind, List<History.Change> changes) {
     this.commit = commit;
-    this.wasUndo = wasUndo;
+    wasUndo = kind == Kind.UNDO || kind == Kind.PART || kind == Kind.LAST_PART;
     List<History.Change> nodes = new ArrayList<>();
     List<History.Change> sums = new ArrayList<>();
     List<History.Change> ofTables = new ArrayList<>();
@@ -119,6 +126,7 @@ public final class Undo {
         (isOfSum(change) ? sums : objects).add(change);
       }
     }
+    traces = leavesTraces(kind) ? objects.stream().filter(not(Undo::isChange)).toList() : List.of();
     ids = changes.stream().mapToLong(History.Change::id).toArray();
     tables = new TableChanges(commit, ofTables);
     ofDeleted.addAll(tables.ofDropped());
@@ -206,6 +214,11 @@ public final class Undo {
 
   public List<String> rootNames() {
     return roots.stream().map(RootChange::name).toList();
+  }
+
+  /** Whether the commit says that it is an undo or a part of one. */
+  public boolean wasUndo() {
+    return wasUndo;
   }
 
   /** Whether the commit changed any of the application's roots. */
@@ -329,20 +342,49 @@ public final class Undo {
       log.check(rewritten, sumsAddedTo(), noted);
     }
     log.checkLinks(links);
+    repeatTraces(tx);
     SumNotes notes = new SumNotes(tx);
     revertAdditions(tx, notes);
     notes.write();
     keepTables(tx);
-    tx.describeUndo(Undoes.of(Undoes.Kind.UNDO, commit), UndoMessages.ofUndo(commit), true);
+    tx.describeUndo(Undoes.of(Kind.UNDO, commit), UndoMessages.ofUndo(commit), true);
   }
 
-  /** Whether something is unwritten since the commit that any undo of it would have written. */
+  /** Whether something is unwritten since the commit that any undo or revert would have written. */
   private boolean showsNoUndo(Tx tx) {
     return additions.isEmpty()
-        ? objects.stream()
-            .anyMatch(
-                change -> !Arrays.equals(fingerprint(change.id(), change.before()), change.after()))
+        ? objects.stream().anyMatch(Undo::isChange)
         : additions.stream().allMatch(sum -> tx.storedVersion(sum.id) <= commit);
+  }
+
+  /**
+   * Follows the writes of a revert that takes the commit back. If those have left all its objects as
+   * they were, it writes one of them again. So a later undo asks the log, and one at the same time
+   * conflicts.
+   */
+  public void leaveTrace(Tx tx) {
+    repeatTraces(tx);
+    if (additions.isEmpty() && objects.stream().allMatch(change -> isAsLeft(tx, change))) {
+      objects.stream().filter(Undo::isChange).limit(1).forEach(one -> tx.system().touch(one.id()));
+    }
+  }
+
+  /** Whether a write by such a commit that changes nothing is a trace, and sets no value. */
+  public static boolean leavesTraces(Kind kind) {
+    return kind == Kind.REVERT || kind == Kind.UNDO;
+  }
+
+  /** The commits that they stand for go in or out of force with this one. */
+  private void repeatTraces(Tx tx) {
+    traces.stream().filter(each -> isAsLeft(tx, each)).forEach(one -> tx.system().touch(one.id()));
+  }
+
+  private static boolean isChange(History.Change change) {
+    return !Arrays.equals(fingerprint(change.id(), change.before()), change.after());
+  }
+
+  private static boolean isAsLeft(Tx tx, History.Change change) {
+    return Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after());
   }
 
   /**
@@ -426,7 +468,7 @@ public final class Undo {
   }
 
   private void revert(Tx tx, History.Change change) {
-    if (Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after())) {
+    if (isAsLeft(tx, change)) {
       tx.system().restore(change.id(), change.before());
     } else {
       changedObjects.add(change.id());

@@ -67,10 +67,9 @@ public final class UndoLog {
     end = start;
   }
 
-  /** Whether a commit says that it is an undo or a part of one. */
-  public static boolean callsItselfUndo(CommitRecord record) {
-    Kind kind = undoesIn(record).kind();
-    return kind == Kind.UNDO || kind == Kind.PART || kind == Kind.LAST_PART;
+  /** What a commit says that it is. */
+  public static Kind claimedKind(CommitRecord record) {
+    return undoesIn(record).kind();
   }
 
   /** Reads on to the present, and returns that. */

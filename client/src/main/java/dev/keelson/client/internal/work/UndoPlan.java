@@ -5,6 +5,7 @@ import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ public final class UndoPlan {
    */
   public static Consumer<Tx> of(
       long commit,
-      boolean wasUndo,
+      Undoes.Kind kind,
       List<Change> changes,
       Bookkeeping books,
       Alternatives all,
@@ -44,15 +45,15 @@ public final class UndoPlan {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
             changes.stream().filter(each -> !BaseView.isObject(each.id())).toList();
-        Undo roots = new Undo(commit, wasUndo, buckets);
-        if (wasUndo || !roots.changesRoots()) {
+        Undo roots = new Undo(commit, kind, buckets);
+        if (roots.wasUndo() || !roots.changesRoots()) {
           throw stepOf(load, commit, change.id());
         }
         return tx -> roots.applyIn(tx, log);
       }
     }
     Map<String, Long> returning = new TreeMap<>();
-    Undo undo = new Undo(commit, wasUndo, withWholeAlternatives(commit, changes, books, returning));
+    Undo undo = new Undo(commit, kind, withWholeAlternatives(commit, changes, books, returning));
     undo.skipLinksTo(isUnlinked);
     checkFillsNoLoad(undo, commit, books);
     if (!returning.isEmpty()) {
@@ -75,7 +76,7 @@ public final class UndoPlan {
 
   /** Refuses a commit that has any bookkeeping, so that the undo can be one of several. */
   public static Undo ofPlainCommit(
-      long commit, boolean wasUndo, List<Change> changes, Bookkeeping books) {
+      long commit, Undoes.Kind kind, List<Change> changes, Bookkeeping books) {
     for (Change change : changes) {
       long id = change.id();
       if (books.loadRecordedIn(id) instanceof String load) {
@@ -87,7 +88,7 @@ public final class UndoPlan {
             List.of(id));
       }
     }
-    Undo undo = new Undo(commit, wasUndo, changes);
+    Undo undo = new Undo(commit, kind, changes);
     checkFillsNoLoad(undo, commit, books);
     return undo;
   }

@@ -40,6 +40,7 @@ class PreviousReleaseUndoTest {
       nodes.start();
       nodes.awaitReady(PATIENCE);
       takeBackOnce(nodes, cluster, NEW);
+      String mended = revertThereAndBack(nodes, cluster);
 
       nodes.stop(1);
       nodes.useClassPath(1, NEW);
@@ -47,6 +48,23 @@ class PreviousReleaseUndoTest {
       nodes.awaitReady(PATIENCE);
       assertThat(cluster.command(NEW, "upgrade", "finish")).contains("is finished");
       takeBackOnce(nodes, cluster, OLD);
+      assertThat(cluster.command(NEW, "undo", mended)).contains("undone already");
+    }
+  }
+
+  /** Returns a commit that the previous release has reverted, and whose value has stayed. */
+  private static String revertThereAndBack(LocalCluster nodes, MixedCluster cluster)
+      throws Exception {
+    try (Keelson db = Keelson.connect(nodes.clientOptions())) {
+      Ref<Part> part = db.update(tx -> tx.create(new Part(0)));
+      long start = db.history().newest();
+      db.write(tx -> tx.modify(part, _ -> new Part(5)));
+      db.write(tx -> tx.create(new Part(1)));
+      long mended = db.write(tx -> tx.modify(part, _ -> new Part(0)));
+      String author = "--author=" + db.history().commit(mended).author();
+      assertThat(cluster.command(OLD, "revert", author, "--since=" + start, "--apply"))
+          .contains("reverted 3 commits");
+      return Long.toString(mended);
     }
   }
 
