@@ -57,7 +57,7 @@ The study's rule says that `modify` is made from what it is given, and I first l
 
 So a `modify` keeps 0.6.0's check: it clashes if the object has changed since the session *last* showed it. A redraw before the edit avoids that, and a redo or a merge ends it. The price is 0.6.0's, one clash for a `modify` beside an undisplayed change. `put(ref, from, to)` checks each field that it sets and stays free, so the counts of `ValveEditorTest` did not change.
 
-- **Its bases are every version from the last shown to the one that it read.** With only the one that it read, `merge` would find that the colleague had changed nothing, and store 110 unasked. So it asks about each field that the colleague changed in between.
+- **Its bases are every version from the last shown to the one that it read.** With only the one that it read, `merge` would find that the colleague had changed nothing, and store 110 unasked. So the colleague's changes count from that display. [Its own count from what it was given](../bugs/a-merge-asked-about-a-field-that-a-modify-left.md).
 - **`put(ref, from, to)` hides nothing from a later `modify`.** 0.6.0 checked only the first write of an object, since that one clashed. Now the first may take a colleague's change in without a word. So an unsaved value remembers whether anybody was asked, and if not, neither it nor its save counts as a display.
 - **A value that the program was merely given is no last display.** The result of an `update` and a display that throws count as a first display, since that only adds clashes. As a last display they would take clashes away. If such a value is later than the last display, the table keeps no third number: the first version becomes unknown, and a merge of a plain put then asks about every field.
 

@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.objects.SessionModelTest.Home;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A modify clashes if a colleague has changed the object since the session last showed it. */
 class UnseenModifyTest {
@@ -46,23 +49,74 @@ class UnseenModifyTest {
     assertSaveClashes();
   }
 
-  static final class OlderValueCameBack extends RuntimeException {}
+  @ParameterizedTest
+  @EnumSource
+  void aMergeLeavesAFieldThatOnlyTheColleagueChanged(Home home) {
+    Supplier<ObjectEditingSession> open =
+        () ->
+            switch (home) {
+              case MEMORY -> ann.edit();
+              case FILE -> ann.edit(folder.resolve("other"));
+              case ALTERNATIVE -> ann.alternative("risers");
+            };
+    session = open.get();
+    display();
+    colleagueSetsBore(250);
+    renameByModify();
+    if (home != Home.MEMORY) {
+      session.close();
+      session = open.get();
+    }
+    colleagueSetsBore(300);
+
+    assertThat(askedByMerge()).isEmpty();
+    assertThat(saved()).isEqualTo(new Pipe("riser", 300));
+  }
 
   @Test
-  @ExpectedToFail(
-      value = "The stored edit does not say which version the modify was given",
-      withExceptions = OlderValueCameBack.class)
-  void aMergeLeavesAFieldThatOnlyTheColleagueChanged() {
-    session.write("rename", tx -> tx.modify(pipe, old -> new Pipe("riser", old.bore)));
-    bob.write(tx -> tx.put(pipe, new Pipe("main", 300)));
-    session.merge(session.clashes().getFirst(), Pipe.class, _ -> true);
-    session.save();
+  void itDoesSoAfterMoreUnseenChangesThanAMergeReads() {
+    IntStream.range(0, 110).forEach(this::colleagueSetsBore);
+    renameByModify();
+    colleagueSetsBore(300);
 
-    Pipe saved = bob.read(view -> view.get(pipe));
-    if (saved.equals(new Pipe("riser", 200))) {
-      throw new OlderValueCameBack();
-    }
-    assertThat(saved).isEqualTo(new Pipe("riser", 300));
+    assertThat(askedByMerge()).containsExactly("name");
+    assertThat(saved()).isEqualTo(new Pipe("riser", 300));
+  }
+
+  @Test
+  void itDoesSoAfterAnEditThatOnlyLookedAtAnOlderVersion() {
+    session.update("check", tx -> tx.get(pipe).bore > 0);
+    colleagueSetsBore(250);
+    display();
+    renameByModify();
+    colleagueSetsBore(300);
+
+    assertThat(askedByMerge()).isEmpty();
+    assertThat(saved()).isEqualTo(new Pipe("riser", 300));
+  }
+
+  @Test
+  void aModifyThatSetsTheDisplayedValueAgainIsAskedAbout() {
+    setBore(SHOWN.bore);
+    assertThat(askedByMerge()).containsExactly("bore");
+    assertThat(saved()).isEqualTo(SHOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAPlainWriteBesideAModifyThoughItEqualsTheUnseenValue(boolean overwrites) {
+    session.write(
+        "both",
+        tx -> {
+          tx.modify(pipe, old -> new Pipe("riser", old.bore));
+          if (overwrites) {
+            tx.overwrite(pipe, new Pipe("riser", SHOWN.bore + 135));
+          } else {
+            tx.put(pipe, new Pipe("riser", SHOWN.bore + 135));
+          }
+        });
+    renameByModify();
+    assertThat(askedByMerge()).containsExactly("bore");
   }
 
   @Test
@@ -182,6 +236,21 @@ class UnseenModifyTest {
 
   private void setBore(int bore) {
     session.write("set the bore", tx -> tx.modify(pipe, old -> new Pipe(old.name, bore)));
+  }
+
+  private void renameByModify() {
+    session.write("rename", tx -> tx.modify(pipe, old -> new Pipe("riser", old.bore)));
+  }
+
+  private void colleagueSetsBore(int bore) {
+    bob.write(tx -> tx.modify(pipe, old -> new Pipe(old.name, bore)));
+  }
+
+  /** Keeps the session's value of each. */
+  private List<String> askedByMerge() {
+    List<String> asked = new ArrayList<>();
+    session.merge(session.clashes().getFirst(), Pipe.class, asked::add);
+    return asked;
   }
 
   private void rename() {

@@ -214,6 +214,11 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     return onlyPutChecked.contains(id) && !writes.overwritten().contains(id);
   }
 
+  /** Whether all that the body, which has ended, put in an object was made from its value. */
+  public boolean wasOnlyDerived(long id) {
+    return !putPlainly.contains(id) && !writes.overwritten().contains(id);
+  }
+
   /** Whether the body, which has ended, put an object by {@link #put}. */
   public boolean wasPutPlainly(long id) {
     return putPlainly.contains(id);

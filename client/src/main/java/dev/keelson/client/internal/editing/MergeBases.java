@@ -71,6 +71,17 @@ final class MergeBases {
     return versionsBetween(range.getMin(), range.getMax());
   }
 
+  /** The one committed value that the written one was made from, if every writer says so. */
+  byte @Nullable [] derivedFrom() {
+    boolean areDerived =
+        writers.stream()
+            .allMatch(edit -> edit.derived.contains(id) || edit.origin == Step.Origin.RESOLVED);
+    // After a restore, the number of what was replaced may be that of what was displayed.
+    return areDerived && (storedBase() != null || first.versionMadeFrom(id) != RecordedEdit.NO_BASE)
+        ? replaced()
+        : null;
+  }
+
   /** An edit that clashes over the object too, and has changed something else instead. */
   Optional<RecordedEdit> clashingReader() {
     List<RecordedEdit> readers = readers().filter(MergeBases::changesSomething).toList();

@@ -32,6 +32,9 @@ final class PlainWrites {
   /** See {@link RecordedEdit#putsFromOwnReads}. */
   final PageMasks fromOwnReads = new PageMasks();
 
+  /** See {@link RecordedEdit#derived}. */
+  final PageMasks derived = new PageMasks();
+
   /** Whether a checked put keeps a colleague's change that was neither shown nor accepted. */
   boolean keepsUnseenChange;
 
@@ -70,8 +73,12 @@ final class PlainWrites {
     madeFrom = new long[replaced.length];
     Arrays.fill(replaced, objects.snapshot());
     for (Write write : objects.writes()) {
-      if (isPlainPut(write) && !objects.created().contains(write.id())) {
-        notePut(write.id());
+      if (write.kind() == Write.Kind.PUT && !objects.created().contains(write.id())) {
+        if (isPlainPut(write)) {
+          notePut(write.id());
+        } else if (host.draft.wasOnlyDerived(write.id())) {
+          derived.add(write.id());
+        }
       }
     }
     long[] versions = objects.versions();

@@ -59,7 +59,12 @@ public final class Sides {
     return theirs;
   }
 
-  /** Every value that mine may have been made from, or none if they are not all known. */
+  /** Those of the {@link #bases} that the edits can have taken a field's value from, if known. */
+  public List<byte[]> sources() {
+    return isWritten && source.derivedFrom() instanceof byte[] value ? List.of(value) : bases;
+  }
+
+  /** Every value that the user or the edits may have gone by, or none if they are not all known. */
   public List<byte[]> bases() {
     return bases;
   }

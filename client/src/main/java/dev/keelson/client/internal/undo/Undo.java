@@ -358,9 +358,9 @@ public final class Undo {
   }
 
   /**
-   * Follows the writes of a revert that takes the commit back. If those have left all its objects as
-   * they were, it writes one of them again. So a later undo asks the log, and one at the same time
-   * conflicts.
+   * Follows the writes of a revert that takes the commit back. If those have left all its objects
+   * as they were, it writes one of them again. So a later undo asks the log, and one at the same
+   * time conflicts.
    */
   public void leaveTrace(Tx tx) {
     repeatTraces(tx);

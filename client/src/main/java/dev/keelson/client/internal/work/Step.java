@@ -60,7 +60,12 @@ public record Step(
     RESOLVED
   }
 
-  /** An edit without its body. {@code RecordedEdit} and {@code Footprint} explain the fields. */
+  /**
+   * An edit without its body. {@code RecordedEdit} and {@code Footprint} explain the fields.
+   *
+   * @param replaced a number for each write, and then the positions of the derived writes. Release
+   *     0.7.0 ignores those, whereas a new field would keep it from opening a shared alternative
+   */
   public record Edit(
       long serial,
       String label,

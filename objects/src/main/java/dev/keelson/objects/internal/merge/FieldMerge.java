@@ -20,10 +20,17 @@ import org.jspecify.annotations.Nullable;
  * side has changed takes that side's value. One that both have changed is a conflict, even if they
  * agree: each may have taken one from a count.
  *
- * @param bases every version that mine may have been made from. A side has left a field unchanged
- *     only if it equals all of them. If there is none, every field is a conflict.
+ * @param sources every version that mine may have been made from. It has left a field unchanged
+ *     only if it equals all of them, and there is one
+ * @param bases the same for theirs: every version that my side may have gone by, seen or not
  */
-public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
+public record FieldMerge(
+    List<Document> sources, List<Document> bases, Document mine, Document theirs) {
+  /** For a side that may have been made from any of the bases. */
+  public FieldMerge(List<Document> bases, Document mine, Document theirs) {
+    this(bases, bases, mine, theirs);
+  }
+
   /** The fields of either side, in their order and then in mine. */
   public Set<String> fields() {
     Set<String> names = new LinkedHashSet<>();
@@ -42,11 +49,11 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
 
   /** The side that has the field's merged value, or null if it is a conflict. */
   public @Nullable Document sideOf(String field) {
-    if (!isUnchanged(mine, field)) {
-      return isUnchanged(theirs, field) ? mine : null;
+    if (!isUnchanged(mine, sources, field)) {
+      return isUnchanged(theirs, bases, field) ? mine : null;
     }
     // The order of a set or a map is no change, but a new order is kept if nothing else changed.
-    return !areIdentical(mine, bases.getLast(), field) && isUnchanged(theirs, field)
+    return !areIdentical(mine, sources.getLast(), field) && isUnchanged(theirs, bases, field)
         ? mine
         : theirs;
   }
@@ -68,8 +75,8 @@ public record FieldMerge(List<Document> bases, Document mine, Document theirs) {
         field -> sideOf(field) instanceof Document side ? side : onConflict.apply(field));
   }
 
-  private boolean isUnchanged(Document side, String field) {
-    return !bases.isEmpty() && bases.stream().allMatch(base -> keeps(side, base, field));
+  private static boolean isUnchanged(Document side, List<Document> earlier, String field) {
+    return !earlier.isEmpty() && earlier.stream().allMatch(base -> keeps(side, base, field));
   }
 
   /** A write says whether an imported array is a list or a set, and that is no change. */

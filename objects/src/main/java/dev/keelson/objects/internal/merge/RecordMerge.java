@@ -31,13 +31,22 @@ public final class RecordMerge<T> {
   private final FieldMerge sides;
   private final IdentityHashMap<Document, Document> readings = new IdentityHashMap<>();
 
-  /** The arguments are stored values. See {@link FieldMerge} for the bases. */
-  public RecordMerge(ObjectCodec<T> codec, List<byte[]> bases, byte[] mine, byte[] theirs) {
-    this(codec, fieldsOf(mine), bases, fieldsOf(theirs));
+  /** The arguments are stored values. See {@link FieldMerge} for the sources and bases. */
+  public RecordMerge(
+      ObjectCodec<T> codec, List<byte[]> sources, List<byte[]> bases, byte[] mine, byte[] theirs) {
+    this(codec, fieldsOf(mine), sources, bases, fieldsOf(theirs));
   }
 
-  private RecordMerge(ObjectCodec<T> codec, Document mine, List<byte[]> bases, Document theirs) {
-    this(codec, new FieldMerge(comparable(bases, mine.type()), mine, theirs));
+  private RecordMerge(
+      ObjectCodec<T> codec,
+      Document mine,
+      List<byte[]> sources,
+      List<byte[]> bases,
+      Document theirs) {
+    this(
+        codec,
+        new FieldMerge(
+            comparable(sources, mine.type()), comparable(bases, mine.type()), mine, theirs));
   }
 
   RecordMerge(ObjectCodec<T> codec, FieldMerge sides) {

@@ -44,6 +44,7 @@ public final class EditRevision {
   final Set<Long> restsOn;
   List<Step.Place> areas;
   ObjectSet created;
+  ObjectSet derived;
   Creations creations;
   ObjectSet readUnsaved;
   ObjectSet nodes;
@@ -75,6 +76,7 @@ public final class EditRevision {
     restsOn = new HashSet<>(objects.restsOn());
     areas = edit.evidence.areas();
     created = objects.created();
+    derived = edit.derived;
     creations = edit.creations;
     readUnsaved = objects.readUnsaved();
     nodes = objects.nodes();
@@ -147,6 +149,7 @@ public final class EditRevision {
     edit.identity = original.identity;
     edit.firstRun = original.firstRun;
     edit.rebases = rebases;
+    edit.derived = derived;
     edit.putsFromOwnReads = original.putsFromOwnReads;
     edit.isSavedByCopy = original.isSavedByCopy && rebases == original.rebases;
     edit.newestShown = rebases == original.rebases ? original.newestShown : Long.MAX_VALUE;

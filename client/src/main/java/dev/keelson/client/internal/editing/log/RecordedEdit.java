@@ -98,6 +98,13 @@ public final class RecordedEdit implements Edit {
    */
   public ObjectSet putsFromOwnReads = ObjectSet.EMPTY;
 
+  /**
+   * The objects that its body wrote only by {@code modify} or {@code put(ref, from, to)}, so that
+   * it changed just the fields that differ from the value it replaced. Is set before it joins a
+   * log.
+   */
+  public ObjectSet derived = ObjectSet.EMPTY;
+
   /** For each write, what its value was made from. Is set when it first joins a log. */
   volatile UnsavedObjects.Sources @Nullable [] sources;
 
@@ -182,6 +189,7 @@ public final class RecordedEdit implements Edit {
         + (long) PAGE_BYTES
             * (reads.pageCount()
                 + putsFromOwnReads.pageCount()
+                + derived.pageCount()
                 + objects.readUnsaved().pageCount()
                 + objects.nodes().pageCount());
   }

@@ -102,6 +102,7 @@ public final class Renumbering {
           }
         });
     edit.created = idsOf(edit.created);
+    edit.derived = idsOf(edit.derived);
     edit.creations = edit.creations.withIds(this::idOf);
     edit.readUnsaved = idsOf(edit.readUnsaved);
     edit.nodes = idsOf(edit.nodes);

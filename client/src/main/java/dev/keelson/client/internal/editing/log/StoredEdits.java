@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing.log;
 import dev.keelson.client.internal.draft.Footprint;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Converts edits to their stored form and back. */
 public final class StoredEdits {
@@ -35,7 +37,11 @@ public final class StoredEdits {
         objects.snapshot(),
         objects.newestRead(),
         objects.writes(),
-        edit.replaced,
+        LongStream.concat(
+                Arrays.stream(edit.replaced),
+                LongStream.range(0, objects.writes().size())
+                    .filter(n -> edit.derived.contains(objects.writes().get((int) n).id())))
+            .toArray(),
         edit.madeFrom,
         objects.created(),
         IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i]).toArray(),
@@ -78,20 +84,29 @@ public final class StoredEdits {
             set(edit.restsOn()),
             edit.newestRead(),
             edit.message());
-    return new RecordedEdit(
-        edit.serial(),
-        edit.label(),
-        null,
-        objects,
-        edit.replaced(),
-        madeFrom(edit),
-        indexes,
-        added,
-        sums,
-        edit.growth(),
-        Creations.NONE,
-        edit.origin(),
-        edit.evidence());
+    int writes = edit.writes().size();
+    RecordedEdit loaded =
+        new RecordedEdit(
+            edit.serial(),
+            edit.label(),
+            null,
+            objects,
+            Arrays.copyOf(edit.replaced(), writes),
+            madeFrom(edit),
+            indexes,
+            added,
+            sums,
+            edit.growth(),
+            Creations.NONE,
+            edit.origin(),
+            edit.evidence());
+    loaded.derived =
+        ObjectSet.of(
+            Arrays.stream(edit.replaced())
+                .skip(writes)
+                .map(n -> edit.writes().get((int) n).id())
+                .toArray());
+    return loaded;
   }
 
   /** Release 0.5.0 did not store whether a body had read a later version than was shown. */
