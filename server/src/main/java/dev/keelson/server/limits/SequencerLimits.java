@@ -17,8 +17,12 @@ public final class SequencerLimits {
   /** The same for the size of its writes and messages. */
   public static final long BATCH_BYTES = 1 << 20;
 
-  /** Past this much that is not committed yet, writes are staged and do not ride in the log. */
-  public static final long LOGGED_WRITES_BACKLOG_BYTES = 1 << 20;
+  /**
+   * Past this much that is not committed yet, writes are staged and do not ride in the log. It only
+   * bounds memory. The gateways keep the log's queue short, by {@link
+   * GatewayLimits#WRITE_QUEUE_MICROS}.
+   */
+  public static final long LOGGED_WRITES_BACKLOG_BYTES = 12 << 20;
 
   /** Past this much in commits that wait for reservations, further ones wait staged. */
   public static final long MAX_WAITING_UNSTAGED_BYTES = 4 << 20;

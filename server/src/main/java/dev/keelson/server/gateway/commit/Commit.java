@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * WAITING --the commit that writes what it read has ended, or takes too long--> QUEUED
  * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
- * QUEUED --the same, and its writes go in the log--> STAGED
+ * QUEUED --room in the log, if its writes go there--> STAGED
  * STAGING --at once, if the replicas are prompt. They answer the leader too--> ASKED
  * ASKED --the leader has not heard a majority in time--> STAGING
  * STAGING --a majority of every shard--> STAGED
@@ -161,16 +161,40 @@ final class Commit {
     if (isInWindow()) {
       intent = path.intents().new Intent(key, request.writes());
     }
-    if (path.route().goesInLog(request.writes(), weight, queuedAsHot)) {
-      path.route().onSentToLog(key, weight);
-      phase = Phase.STAGED;
-      deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS;
-      ask();
-    } else if (Limits.isBulk(weight)) {
+    if (Limits.isBulk(weight)) {
       stageInPieces();
     } else {
-      stage();
+      sendOrQueue();
     }
+  }
+
+  private void sendOrQueue() {
+    if (!tryToSend(/* mayAskAhead= */ true)) {
+      path.table().awaitRoom(this);
+    }
+  }
+
+  /** Sends a small commit's writes unless they must wait for room. Once split, they are staged. */
+  boolean tryToSend(boolean mayAskAhead) {
+    if (parts.isEmpty()) {
+      CommitRoute.Way way = path.route().choose(request.writes(), weight, queuedAsHot);
+      if (way == CommitRoute.Way.WAIT) {
+        return false;
+      } else if (way == CommitRoute.Way.LOG) {
+        sendToLog();
+        return true;
+      }
+      split(expiryMillis);
+    }
+    return tryToStage(mayAskAhead && suitsAskingAhead());
+  }
+
+  private void sendToLog() {
+    path.table().onSent(this);
+    path.route().onSentToLog(key, weight);
+    phase = Phase.STAGED;
+    deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS;
+    ask();
   }
 
   /**
@@ -228,15 +252,8 @@ final class Commit {
     parts = path.stager().split(key, untilMillis, request.writes(), feed.ledger());
   }
 
-  private void stage() {
-    split(expiryMillis);
-    if (!tryToStage(mayAskAhead())) {
-      path.table().awaitRoom(this);
-    }
-  }
-
   /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
-  private boolean mayAskAhead() {
+  private boolean suitsAskingAhead() {
     boolean may =
         feed.ledger().version().includes(FormatVersion.V0_7)
             && parts.size() <= StageRound.PLACES
@@ -247,10 +264,6 @@ final class Commit {
       may &= part.isLikelyDurableSoon();
     }
     return may;
-  }
-
-  boolean tryToStage() {
-    return tryToStage(false);
   }
 
   private boolean tryToStage(boolean asksAhead) {
@@ -275,7 +288,7 @@ final class Commit {
   }
 
   private void beginStaging(long firstResendMicros) {
-    path.table().onStaging(this);
+    path.table().onSent(this);
     phase = Phase.STAGING;
     stagingMicros = context.now();
     resendMicros = firstResendMicros;
@@ -457,7 +470,8 @@ final class Commit {
       phase = Phase.QUEUED;
       askedNode = 0;
       deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
-      stage();
+      split(expiryMillis);
+      sendOrQueue();
     }
   }
 

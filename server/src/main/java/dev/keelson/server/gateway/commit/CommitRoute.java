@@ -15,11 +15,19 @@ import java.util.function.LongToIntFunction;
  * Chooses whether a commit's writes are staged, or go in the sequencer's log and save a durable
  * round. Logged writes pass through the leader to every node. That costs little if every node is a
  * replica anyway, and is worth it for a hot object or a very busy page, whose next writer is
- * waiting. While the log is full, commits are staged, which they can wait for.
+ * waiting.
+ *
+ * <p>Where every node is a replica, commits wait for a log that is full. Staging would give the
+ * same disks twice the syncs, and run code that the JVM has not compiled, just when the cluster has
+ * to catch up. Only once the log has been full for long are the leader's links likely to be the
+ * limit, which staging relieves.
  */
 public final class CommitRoute {
   /** How long after the sequencer had no room everything is staged. */
   private static final long BACK_OFF_MICROS = 100_000;
+
+  /** A log that is full for longer than this, with no break as long, is not just catching up. */
+  private static final long PATIENCE_MICROS = 1_000_000;
 
   /** Only the writes of a commit this small are looked at for a hot one. */
   private static final int MAX_HOT_WRITES = 8;
@@ -29,6 +37,13 @@ public final class CommitRoute {
 
   private static final long PREVIEW_BYTES_A_SECOND = 8 << 20;
 
+  /** What a commit does next. */
+  enum Way {
+    LOG,
+    WAIT,
+    STAGE
+  }
+
   private final AgentContext context;
   private final LedgerView feed;
   private final LongPredicate isHot;
@@ -36,6 +51,10 @@ public final class CommitRoute {
   private final IntPredicate hasWorkstations;
   private final WritesUnderWay logged = new WritesUnderWay();
   private long stageUntilMicros = Long.MIN_VALUE;
+
+  // When the log was last found full, and since when it has kept being so.
+  private long fullMicros = Long.MIN_VALUE;
+  private long fullSinceMicros;
 
   /** When the previews so far are paid for. A tenth of a second may be owed. */
   private long previewsPaidMicros = Long.MIN_VALUE;
@@ -54,16 +73,23 @@ public final class CommitRoute {
   }
 
   /** The log takes a commit that others wait for even while it is full. */
-  boolean goesInLog(List<Write> writes, long weight, boolean isUrgent) {
-    if (weight > context.tuning().loggedWriteBytes()
-        || context.now() < stageUntilMicros
-        || (!isUrgent && logged.isFull(context.now()))) {
-      return false;
+  Way choose(List<Write> writes, long weight, boolean isUrgent) {
+    long now = context.now();
+    if (weight > context.tuning().loggedWriteBytes() || now < stageUntilMicros) {
+      return Way.STAGE;
     }
     Topology topology = feed.ledger().topology();
-    return topology.nodes().size() <= topology.copies()
-        || changesHotObject(writes)
-        || busiestRate(writes) >= CONTENDED_COMMITS_A_SECOND;
+    boolean allAreReplicas = topology.nodes().size() <= topology.copies();
+    if (!isUrgent && logged.isFull(now)) {
+      fullSinceMicros = now > fullMicros + PATIENCE_MICROS ? now : fullSinceMicros;
+      fullMicros = now;
+      return allAreReplicas && now < fullSinceMicros + PATIENCE_MICROS ? Way.WAIT : Way.STAGE;
+    }
+    return allAreReplicas
+            || changesHotObject(writes)
+            || busiestRate(writes) >= CONTENDED_COMMITS_A_SECOND
+        ? Way.LOG
+        : Way.STAGE;
   }
 
   /** Sends a staged commit's writes to the other gateways too, if all will want them. */

@@ -14,7 +14,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's commits in flight, and the queue of those that the replicas have no room for. */
+/** A gateway's commits in flight, and the queue of those for which there is no room. */
 final class CommitTable {
   /** A step looks no further down the queue once this many commits have had to stay. */
   private static final int MAX_LOOKED_AT = 64;
@@ -23,7 +23,7 @@ final class CommitTable {
   private final Long2ObjectLinkedOpenHashMap<Commit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The small ones that wait for room at the replicas. */
+  /** The small ones that wait for room at the replicas, or in the log. */
   private final SequencedSet<Commit> queued = new LinkedHashSet<>();
 
   private final QueueOrder order = new QueueOrder();
@@ -79,7 +79,7 @@ final class CommitTable {
     waiting.put(commit.id(), commit);
   }
 
-  void onStaging(Commit commit) {
+  void onSent(Commit commit) {
     waiting.remove(commit.id(), commit);
   }
 
@@ -87,12 +87,12 @@ final class CommitTable {
     order.onGaveUp(commit.arrivedMicros, now);
   }
 
-  /** Gives the replicas' room to those that wait for it. */
-  void stageQueued(long now) {
+  /** Gives any room to those that wait for it. */
+  void sendQueued(long now) {
     int stayed = 0;
     Iterator<Commit> each = (order.isNewestFirst(now) ? queued.reversed() : queued).iterator();
     while (each.hasNext() && stayed < MAX_LOOKED_AT) {
-      if (each.next().tryToStage()) {
+      if (each.next().tryToSend(/* mayAskAhead= */ false)) {
         each.remove();
       } else {
         stayed++;

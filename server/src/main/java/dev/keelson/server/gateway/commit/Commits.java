@@ -130,7 +130,7 @@ public final class Commits {
 
   public void step() {
     path.window().step();
-    table.stageQueued(context.now());
+    table.sendQueued(context.now());
     path.stager().step();
   }
 

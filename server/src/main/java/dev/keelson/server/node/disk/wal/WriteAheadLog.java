@@ -33,8 +33,10 @@ public final class WriteAheadLog implements Closeable {
       long weight,
       @Nullable CompletableFuture<LogPosition> cut) {}
 
-  /** A batch takes no more groups past this, which keeps its buffer small enough to be reused. */
-  private static final int BATCH_BYTES = 512 << 10;
+  /**
+   * A step's records are cut into groups of about this size, so that a batch can end among them.
+   */
+  private static final int GROUP_BYTES = 512 << 10;
 
   /** How far a segment may outgrow its size while the next is not ready. */
   private static final int OVERRUN_BYTES = 256 << 20;
@@ -42,6 +44,13 @@ public final class WriteAheadLog implements Closeable {
   private static final long SLOW_NANOS = 10_000_000;
 
   private final int segmentBytes;
+
+  /**
+   * A batch takes no more groups past this. It is far more than gathers during a slow sync, or the
+   * log would fall behind on a disk that has bandwidth to spare.
+   */
+  private final int batchBytes;
+
   private final SegmentSupply supply;
   private final SegmentWriter writer;
   private final LogMark mark;
@@ -78,6 +87,7 @@ public final class WriteAheadLog implements Closeable {
       throws IOException {
     this.onDurable = onDurable;
     segmentBytes = layout.segmentBytes();
+    batchBytes = Math.max(GROUP_BYTES, segmentBytes / 2);
     supply = new SegmentSupply(folder, log, segmentBytes, layout.maxSpares());
     byte[] tail = log.tail();
     mark = new LogMark(folder, log.end());
@@ -109,7 +119,7 @@ public final class WriteAheadLog implements Closeable {
     appendedWeight += weight(record);
     lastTicket++;
     // A checkpoint logs all staged writes again in one step, which must not become one buffer.
-    if (appendedWeight - groupedWeight >= BATCH_BYTES) {
+    if (appendedWeight - groupedWeight >= GROUP_BYTES) {
       endGroup(null);
     }
     return lastTicket;
@@ -196,7 +206,7 @@ public final class WriteAheadLog implements Closeable {
     while (true) {
       Group group = submitted.take();
       group.records().forEach(record -> WalRecord.CODEC.writeFrame(record, version, batch));
-      if (group.cut() != null || batch.size() >= BATCH_BYTES || submitted.isEmpty()) {
+      if (group.cut() != null || batch.size() >= batchBytes || submitted.isEmpty()) {
         return group;
       }
     }

@@ -22,7 +22,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -110,6 +112,33 @@ class WriteAheadLogTest {
     log.submit();
     assertThat(durable.take()).isEqualTo(100);
     assertThat(log.totals().syncs()).isOne();
+  }
+
+  @Test
+  void whatGathersDuringASlowSyncTakesOnlyOneMore() throws Exception {
+    log.close();
+    RecoveredLog recovered = new RecoveredLog(new DiskReads(), folder, LogPosition.START);
+    Semaphore slowSync = new Semaphore(0);
+    LongConsumer onDurable =
+        ticket -> {
+          durable.add(ticket);
+          slowSync.acquireUninterruptibly();
+        };
+    var usual = new WriteAheadLog.Layout(16 << 20, 1);
+    log = new WriteAheadLog(folder, recovered, usual, onDurable, failures::add);
+    log.append(record(100));
+    log.submit();
+    assertThat(durable.take()).isOne();
+
+    long last = 0;
+    for (int i = 0; i < 50; i++) {
+      last = log.append(record(100_000));
+      log.submit();
+    }
+    slowSync.release(Integer.MAX_VALUE);
+
+    assertThat(durable.take()).isEqualTo(last);
+    assertThat(reopen(LogPosition.START)).isEqualTo(written);
   }
 
   @Test
