@@ -65,3 +65,4 @@ The mark has no content, so there is nothing to tear or to check, and it is not 
 **What nobody could know** is the case in which no storage takes a write, or the power cut also clears the temporary files. That is run B, and `aCrashWhileTheDiskTakesNoWriteHidesNoCommit` is still expected to fail.
 
 **Tests.** `CrashAfterCommitTest.aCrashWhileOnlyTheCachesDiskTakesNoWriteHidesNoCommit` and `aNoteThatCannotBeReadHidesNoCommit`.
+A real process was also halted after a commit, with every call on the cache's folder failing or hanging, and with one failed read of the note. Before, the next run showed the old value in all three, and now it refuses. After a disk that recovered, the mark was gone and the new value readable.

@@ -314,7 +314,9 @@ class AreaPlacementTest extends AreaFixture {
     Ref<Ship> ship = ferryWith(List.of(own));
     plant(ship.id(), open(firm()).update(tx -> tx.create(new Ship(parts))).id());
 
-    for (Run run : List.of(exportFerry("--type=Part", "--csv"), exportFerry())) {
+    String at = "--at=" + open(firm()).history().newest();
+
+    for (Run run : List.of(exportFerry("--type=Part", "--csv"), exportFerry(at), exportFerry())) {
       run.succeeds();
       assertThat(run.err()).contains("--follow 'navy'", "--follow ''");
     }
