@@ -18,6 +18,9 @@ An article whose counterpart was deleted, or that joined the old table later, st
 | Keep the record in the area | A group that writes there could redirect the firm's next copy |
 | Record every copy | Without `--leave-references`, the command has seen that no root leads into the original |
 
+**A fault of the first version,** found by its author on trying to break it. A catalogue that refers to one part of a ship takes that part's table along, with one member. That table then stood for the ship's, whose copy lost all its other members.
+Only tables that were copied whole are recorded now, and a table that would be shared in part stops the copy.
+
 **Cost.** One reserved root, `keelson.copied/ID`, and an object of about 7 to 20 bytes a page, outside all areas. It may be removed like any root. Backups keep it, and exports leave it out.
 
 **What remains.** There is no record of a copy by 0.7.0's command, or of one whose record would pass 16 MiB, and records are not chained through a second copy of the catalogue.

@@ -141,6 +141,26 @@ class WorkInAreasTest extends AreaFixture {
     assertUsesTheCatalogue(open(yard()));
   }
 
+  @Test
+  void catalogueThatTookOneMemberOfAShipsTableDoesNotStandForThatTable() {
+    Keelson db = shipWithACopiedCatalogue();
+    record Showcase(Ref<Order> example) {}
+    db.write(
+        tx -> {
+          Ref<Order> order =
+              tx.get(tx.root(Root.of("old-ship", Ship.class)))
+                  .orders()
+                  .all(tx)
+                  .findFirst()
+                  .orElseThrow();
+          tx.setRoot(Root.of("old-showcase", Showcase.class), tx.create(new Showcase(order)));
+        });
+    area(
+        "copy", "catalogue", "old-showcase", "showcase", "--share=catalogue", "--leave-references");
+
+    copyShip("--share=showcase", "--leave-references").failsWith("with all its members");
+  }
+
   private Run copyShip(String... options) {
     return keelson(
         "area",

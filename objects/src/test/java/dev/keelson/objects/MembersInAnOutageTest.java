@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.Writer;
+import dev.keelson.objects.internal.codec.Marks;
+import dev.keelson.protocol.Write;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -114,6 +119,24 @@ class MembersInAnOutageTest {
       cutOff(viewer);
 
       assertThat(change.value()).contains(new CapitalDrawing("D-3"));
+    }
+  }
+
+  @Test
+  void aValueThatNamesNoRealTableStopsNoWatch() throws InterruptedException {
+    Ref<Drawing> member = db.update(tx -> tx.create(new Drawing("D-1")));
+    byte[] plain = db.raw().read(view -> Objects.requireNonNull(view.get(member.id())));
+    try (var _ = db.watch(member.as(CapitalDrawing.class), changes::add)) {
+      for (long table : List.of(1L, member.id(), member.id() + (1L << 45), Long.MAX_VALUE)) {
+        var write = new Write(member.id(), Write.Kind.BLIND, Marks.with(plain, table));
+        db.raw()
+            .write(
+                tx -> {
+                  Upkeep.bypass(tx);
+                  Writer.load(tx, List.of(write));
+                });
+        assertThat(changes.take().value()).contains(new CapitalDrawing("D-1"));
+      }
     }
   }
 

@@ -240,7 +240,7 @@ public final class Copier {
             upkeep.applyIn(tx);
             tx.setRoot(name, copyOf(start));
             if (isRecorded) {
-              new Counterparts(graph.objects, newPages).write(tx, start);
+              new Counterparts(graph.takenWhole(), newPages).write(tx, start);
             }
             tx.setMessage("Set the root of a copy");
             Objects.requireNonNull(CopyJournal.find(tx, name)).in(State.COMPLETE).write(tx);

@@ -83,6 +83,15 @@ final class Originals {
     return OptionalLong.empty();
   }
 
+  /** The objects, without the tables of which only some members are taken. */
+  PageMasks takenWhole() {
+    PageMasks whole = new PageMasks();
+    for (int i = 0; i < objects.pageCount(); i++) {
+      whole.addAt(whole.indexOf(objects.page(i)), objects.mask(i) & met.maskOf(objects.page(i)));
+    }
+    return whole;
+  }
+
   /** What the copy refers to for an object that it does not take. */
   long keptFor(long id) {
     return Ids.isValid(id) && replaced.contains(id) ? shared.counterpartOf(id) : id;
@@ -93,6 +102,9 @@ final class Originals {
     long counterpart = shared.counterpartOf(id);
     if (counterpart != 0 && view.get(counterpart) != null) {
       replaced.add(id);
+      if (table != 0 && shared.counterpartOf(table) == 0) {
+        sharedMembers.putIfAbsent(table, id);
+      }
       return true;
     } else if (counterpart != 0 || shared.counterpartOf(table) != 0) {
       throw new IllegalArgumentException(
