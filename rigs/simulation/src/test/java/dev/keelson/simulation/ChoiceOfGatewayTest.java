@@ -101,16 +101,58 @@ final class ChoiceOfGatewayTest {
   }
 
   @Test
-  void aLeaderWithFewCommitsStandsInForASlowGateway() {
+  void theWritersOfASlowGatewaySettleElsewhereAndNotAtTheLeader() {
     startReading(6);
     Machine leader = scene.leader();
     users.forEach(this::writeNowAndThen);
     scene.await("the writers' moves to their homes", () -> leader.measure("sessions") == 0);
 
-    stealFrom(busiestFollower().program(), 10 * SECONDS);
-    scene.world.run(10 * SECONDS);
+    scene.world.run(20 * SECONDS);
+    Machine slow = busiestFollower();
+    long before = slow.measure("sessions");
+    long openedAtLeader = leader.measure("sessions_opened");
 
-    assertThat(leader.measure("sessions")).isBetween(5L, busiestFollower().measure("sessions") - 1);
+    stealFrom(slow.program(), 60 * SECONDS);
+    scene.world.run(35 * SECONDS);
+    long opened = scene.total("sessions_opened");
+    scene.world.run(25 * SECONDS);
+
+    assertThat(slow.measure("sessions")).isLessThan(before / 3);
+    assertThat(scene.total("sessions_opened")).isEqualTo(opened);
+    assertThat(leader.measure("sessions_opened")).isEqualTo(openedAtLeader);
+  }
+
+  @Test
+  void theftThatWandersMovesUnderTenWorkstationsASecond() {
+    startReading(6, 600, 1500 * MILLIS);
+    long opened = scene.total("sessions_opened");
+
+    for (int time = 0; time < 10; time++) {
+      stealFrom(busiestFollower().program(), 6 * SECONDS);
+      scene.world.run(6 * SECONDS);
+    }
+
+    assertThat(scene.total("sessions_opened") - opened).isBetween(50L, 5L * 60);
+  }
+
+  @Test
+  void aFifthOfASecondsPauseInAnyNodeMovesNobodyAndHandsNothingOver() {
+    startReading(6);
+    users.forEach(this::writeNowAndThen);
+    scene.world.run(45 * SECONDS);
+    long opened = scene.total("sessions_opened");
+    long term = scene.leader().status().term();
+
+    for (int time = 0; time < 18; time++) {
+      Program paused = scene.cluster.machines().get(time % 6).program();
+      paused.freeze();
+      scene.world.run(200 * MILLIS);
+      paused.thaw();
+      scene.world.run(scene.world.spread(SECONDS, 2 * SECONDS));
+    }
+
+    assertThat(scene.total("sessions_opened")).isEqualTo(opened);
+    assertThat(scene.leader().status().term()).isEqualTo(term);
   }
 
   @Test
@@ -273,10 +315,14 @@ final class ChoiceOfGatewayTest {
   }
 
   private void startReading(int nodes) {
+    startReading(nodes, WORKSTATIONS, 300 * MILLIS);
+  }
+
+  private void startReading(int nodes, int workstations, long longestPauseMicros) {
     scene = new Scene(nodes, 1 << 12);
     scene.cluster.makeThreadsAlike();
     scene.world.run(25 * SECONDS); // Nodes that have just started are not judged.
-    users = IntStream.range(0, WORKSTATIONS).mapToObj(_ -> scene.connectAnywhere()).toList();
+    users = IntStream.range(0, workstations).mapToObj(_ -> scene.connectAnywhere()).toList();
     long id = users.getFirst().create(1)[0];
     for (User user : users) {
       var _ =
@@ -284,7 +330,8 @@ final class ChoiceOfGatewayTest {
               db -> {
                 while (true) {
                   db.read(view -> view.get(id));
-                  user.workstation.sleep(scene.world.spread(50 * MILLIS, 300 * MILLIS));
+                  user.workstation.sleep(
+                      scene.world.spread(longestPauseMicros / 6, longestPauseMicros));
                 }
               });
     }

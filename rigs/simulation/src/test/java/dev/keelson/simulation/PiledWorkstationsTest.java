@@ -12,29 +12,62 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All six nodes restart, and one of them answers the workstations before the others do. */
 final class PiledWorkstationsTest {
-  private static final int WORKSTATIONS = 100;
-  private static final int SHARE = WORKSTATIONS / 5;
-
-  private static final class StillPiledUp extends RuntimeException {
-    StillPiledUp(List<Long> sessions) {
-      super("The nodes have " + sessions + " sessions");
-    }
-  }
-
   private final Scene scene = new Scene(6, Conditions.CALM, Tuning.forHeap(1 << 30));
+  private List<User> users;
+  private long[] ids;
 
   @Test
-  @ExpectedToFail(withExceptions = StillPiledUp.class)
   void workstationsThatSeldomWriteSpreadWithinAMinute() {
-    scene.cluster.makeThreadsAlike();
-    List<User> users = Stream.generate(scene::connectAnywhere).limit(WORKSTATIONS).toList();
-    long[] ids = users.getFirst().create(WORKSTATIONS);
-    Machine first = scene.followers().getFirst();
+    connect(100);
 
+    pileOnto(scene.followers().getFirst());
+    for (int round = 0; round < 3; round++) {
+      scene.world.run(20 * SECONDS);
+      writeOnceEach();
+    }
+
+    assertThatNoNodeHasTwiceItsShare("sessions");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 6})
+  void aPileIsGoneFiveSecondsAfterTheOtherNodesCanBeReached(int first) {
+    connect(300);
+
+    pileOnto(scene.cluster.machine(first));
+    scene.world.run(5 * SECONDS);
+
+    assertThatNoNodeHasTwiceItsShare("sessions");
+    writeOnceEach();
+  }
+
+  @Test
+  void theQueueAtTheNodeThatListensFirstIsSharedBeforeItsSessionsOpen() {
+    connect(300);
+    Machine first = scene.followers().getFirst();
+    scene.cluster.machines().forEach(Machine::crash);
+    first.start();
+    scene.world.run(2 * SECONDS);
+
+    scene.cluster.machines().stream().filter(node -> !node.isUp()).forEach(Machine::start);
+    writeOnceEach();
+    scene.world.run(SECONDS);
+
+    assertThatNoNodeHasTwiceItsShare("sessions_opened");
+  }
+
+  private void connect(int workstations) {
+    scene.cluster.makeThreadsAlike();
+    users = Stream.generate(scene::connectAnywhere).limit(workstations).toList();
+    ids = users.getFirst().create(workstations);
+  }
+
+  private void pileOnto(Machine first) {
     scene.cluster.machines().forEach(Machine::crash);
     for (Machine later : scene.cluster.machines()) {
       if (!later.equals(first)) {
@@ -43,22 +76,17 @@ final class PiledWorkstationsTest {
       }
     }
     scene.cluster.machines().forEach(Machine::start);
-    writeOnceEach(users, ids);
+    writeOnceEach();
     scene.cluster.network().mendAll();
-    for (int round = 0; round < 3; round++) {
-      scene.world.run(20 * SECONDS);
-      writeOnceEach(users, ids);
-    }
-
-    List<Long> sessions =
-        scene.cluster.machines().stream().map(m -> m.measure("sessions")).toList();
-    assertThat(scene.total("sessions")).isGreaterThanOrEqualTo(WORKSTATIONS);
-    if (sessions.stream().anyMatch(count -> count > 2 * SHARE)) {
-      throw new StillPiledUp(sessions);
-    }
   }
 
-  private static void writeOnceEach(List<User> users, long[] ids) {
+  private void assertThatNoNodeHasTwiceItsShare(String measure) {
+    assertThat(scene.total(measure)).isGreaterThanOrEqualTo(users.size());
+    assertThat(scene.cluster.machines().stream().map(node -> node.measure(measure)))
+        .allMatch(count -> count <= 2 * users.size() / 5);
+  }
+
+  private void writeOnceEach() {
     List<Supplier<Long>> commits =
         users.stream().map(user -> user.startIncrement(ids[users.indexOf(user)])).toList();
     assertThat(commits.stream().map(Supplier::get)).doesNotHaveDuplicates();

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.function.IntPredicate;
 
 /**
  * Revises the table of homes so that the nodes carry even loads. It first decides each node's share
@@ -32,6 +33,10 @@ final class HomePlanner {
   private static final int MAX_SWEEPS = 16;
 
   private final SortedSet<Integer> homes;
+
+  /** The homes that may get more. */
+  private final List<Integer> takers;
+
   private final List<Shard> shards = new ArrayList<>();
 
   /** By node, the sum of its shares. */
@@ -39,15 +44,31 @@ final class HomePlanner {
 
   private final double mean;
 
-  /** The revised table. {@code homes} are the nodes that may be one, at least one of them. */
+  /**
+   * The revised table.
+   *
+   * @param homes the nodes that may be one, at least one of them
+   * @param isOpen which of them may get more. The others keep what they have, since they may soon
+   *     be open again
+   */
   static HomeTable revise(
-      HomeTable table, Topology topology, SortedSet<Integer> homes, List<WriterLoad> writers) {
-    return new HomePlanner(table, topology, homes, writers).plan();
+      HomeTable table,
+      Topology topology,
+      SortedSet<Integer> homes,
+      IntPredicate isOpen,
+      List<WriterLoad> writers) {
+    return new HomePlanner(table, topology, homes, isOpen, writers).plan();
   }
 
   private HomePlanner(
-      HomeTable table, Topology topology, SortedSet<Integer> homes, List<WriterLoad> writers) {
+      HomeTable table,
+      Topology topology,
+      SortedSet<Integer> homes,
+      IntPredicate isOpen,
+      List<WriterLoad> writers) {
     this.homes = homes;
+    List<Integer> open = homes.stream().filter(isOpen::test).toList();
+    this.takers = open.isEmpty() ? List.copyOf(homes) : open;
     this.mean = writers.stream().mapToDouble(WriterLoad::weight).sum() / homes.size();
     for (Topology.Placement placement : topology.shards()) {
       shards.add(new Shard(placement.replicas(), table.rangesOf(shards.size())));
@@ -154,7 +175,7 @@ final class HomePlanner {
     }
 
     private int cheapest() {
-      return Collections.min(homes, Comparator.comparingDouble(this::costOn));
+      return Collections.min(takers, Comparator.comparingDouble(this::costOn));
     }
 
     private double costOn(int node) {

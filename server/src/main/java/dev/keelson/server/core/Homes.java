@@ -21,9 +21,10 @@ import java.util.TreeSet;
 
 /**
  * Spreads the workstations over the nodes. Every node that is ready reports its load to the leader,
- * which answers with the table of homes. A node that is {@linkplain SlowGateways slow}, or not on
- * the {@link Roster}, is also told where to send its workstations. One node decides all moves, so
- * no herd forms. The voters keep the table, so a new leader revises it instead of moving everybody.
+ * which answers with the table of homes. A node that is {@linkplain SlowGateways slow}, piled up or
+ * not on the {@link Roster} is also told where to send its workstations. One node decides all
+ * moves, so no herd forms. The voters keep the table, so a new leader revises it instead of moving
+ * everybody.
  */
 final class Homes {
   private static final long PERIOD_MICROS = 2 * LoadReport.PERIOD_MICROS;
@@ -37,19 +38,21 @@ final class Homes {
   /** A node is sent this part of the sessions that it lacks in a period, as a new JVM is slow. */
   private static final double REFILL = 1.0 / 8;
 
-  /** A slow node sends this part of its sessions away after each report. */
-  private static final double SHED = 1.0 / 4;
-
   /**
    * A node with this many times the mean takes no referrals, or the last sound one would get all.
    */
   private static final double CROWDED = 1.5;
 
-  /** A leader that orders fewer commits a second can stand in for a slow gateway. */
-  private static final int FEW_COMMITS = 4_000;
+  /** With this many it sends the excess away, as when it was the only one that clients reached. */
+  private static final double PILED = 1.8;
 
-  /** It then takes this part of what others do. With as many, the hot writers there would wait. */
-  private static final double LEADERS_SHARE = 2.0 / 3;
+  /** Referrals that were made before a node was closed must not make it a pile. */
+  private static final int ON_THEIR_WAY = 24;
+
+  /**
+   * Workstations that have just moved are missing from the loads, until they have written again.
+   */
+  private static final int UNEVEN_PERIODS = 8;
 
   /** After all nodes have started, each in turn is slow while it compiles and checks caches. */
   private static final long WARM_UP_MICROS = 30_000_000;
@@ -78,7 +81,7 @@ final class Homes {
   private HomeTable table = HomeTable.EMPTY;
   private final long warmMicros;
   private long dueMicros;
-  private boolean hasFewCommits;
+  private int unevenPeriods;
 
   /** Whether it has heard from everybody since it began to lead. */
   private boolean isInformed;
@@ -97,27 +100,44 @@ final class Homes {
     if (!isInformed) {
       return;
     } else if (!roster.members().contains(from) && Roster.isBounded(feed.ledger().topology())) {
-      move(heard, load.sessions(), Integer.MAX_VALUE);
+      move(heard, load.sessions(), Integer.MAX_VALUE, false);
       return;
     }
+    int leaving = judge(heard);
+    List<Heard> refuges = refugesFrom(heard);
+    double mean =
+        (load.sessions() + refuges.stream().mapToInt(to -> to.sessions).sum())
+            / (refuges.size() + (isSpared(from) ? 0.0 : 1.0));
+    if (leaving > 0) {
+      // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
+      int sessions = members().stream().mapToInt(member -> member.load.sessions()).sum();
+      int left = Math.max(1, serving().size() - Math.ceilDiv(serving().size(), 5));
+      move(heard, leaving, Math.ceilDiv(sessions, left), false);
+    } else if (!refuges.isEmpty()
+        && load.sessions() > Math.max(PILED * mean, mostAround(mean) + ON_THEIR_WAY)) {
+      move(heard, load.sessions() - (isSpared(from) ? 0 : (int) mean), (int) Math.ceil(mean), true);
+    }
+  }
+
+  /** How many sessions should leave that node because it is slow. */
+  private int judge(Heard heard) {
     List<LoadReport> all = members().stream().map(member -> member.load).toList();
     int sessions = all.stream().mapToInt(LoadReport::sessions).sum();
     if (context.now() < warmMicros || sessions < FEW_SESSIONS * all.size()) {
-      slow.forget();
-    } else if (slow.judge(from, load, all)) {
-      // The others take on no more than if a fifth of the nodes were lost, so no slowness spreads.
-      move(
-          heard,
-          (int) Math.ceil(SHED * load.sessions()),
-          Math.ceilDiv(
-              sessions, Math.max(1, serving().size() - Math.ceilDiv(serving().size(), 5))));
+      slow.keepOnly(List.of());
+      return 0;
     }
+    return slow.judge(heard.node, heard.load, context.avoids(heard.node), all, context.now());
   }
 
   void onTold(PeerMessage.Homes told) {
     if (!leads()) {
       table = told.table();
       roster.adopt(told.roster(), context.now());
+      // Should this node come to lead, the one that leads now has failed or found itself slow.
+      List<Integer> suspects = new ArrayList<>(told.closed());
+      suspects.add(raft.leader());
+      slow.suspect(suspects, context.now());
       publishRoster();
     }
   }
@@ -132,6 +152,7 @@ final class Homes {
       isInformed = true;
       dueMicros = context.now() + PERIOD_MICROS;
       reports.values().removeIf(heard -> heard.micros < context.now() - SILENT_MICROS);
+      slow.keepOnly(reports.keySet());
       revise();
       publishRoster();
       announce();
@@ -147,13 +168,24 @@ final class Homes {
     Topology topology = feed.ledger().topology();
     Map<Integer, LoadReport> loads = new TreeMap<>();
     reports.forEach((node, heard) -> loads.put(node, heard.load));
-    roster.revise(topology, raft.voters(), loads, this::isClosed, context.now());
+    roster.revise(topology, raft.voters(), loads, this::isSlow, context.now());
     SortedSet<Integer> homes = new TreeSet<>(roster.members());
-    homes.removeIf(node -> isSpared(node) || context.avoids(node));
+    homes.removeIf(this::isSpared);
+    if (homes.isEmpty()) {
+      return;
+    }
     List<WriterLoad> writers =
         loads.values().stream().flatMap(load -> load.writers().stream()).toList();
-    hasFewCommits = writers.stream().mapToLong(writer -> writer.weight() - 1).sum() < FEW_COMMITS;
-    table = homes.isEmpty() ? table : HomePlanner.revise(table, topology, homes, writers);
+    HomeTable revised =
+        HomePlanner.revise(
+            table, topology, homes, node -> !isClosed(node) && !slow.isLate(node), writers);
+    unevenPeriods = revised.equals(table) ? 0 : unevenPeriods + 1;
+    // A first table is made from the first few writers, and should not be followed for long.
+    if (unevenPeriods >= UNEVEN_PERIODS
+        || context.now() < warmMicros
+        || writers.stream().anyMatch(writer -> !homes.contains(table.homeOf(writer.page())))) {
+      table = revised;
+    }
   }
 
   /** Sessions without a home refill the emptiest node, such as one that has restarted. */
@@ -171,9 +203,14 @@ final class Homes {
     for (Heard heard : reports.values()) {
       if (emptiest != null && heard.sessions > mean) {
         double leaving = REFILL * (mean - emptiest.sessions) * (heard.sessions - mean) / excess;
-        tell(heard, emptiest.node, (int) Math.ceil(1000 * leaving / heard.sessions), List.of());
+        tell(
+            heard,
+            emptiest.node,
+            (int) Math.ceil(1000 * leaving / heard.sessions),
+            List.of(),
+            false);
       } else if (members.contains(heard) || raft.voters().contains(heard.node)) {
-        tell(heard, 0, 0, List.of());
+        tell(heard, 0, 0, List.of(), false);
       } else {
         continue;
       }
@@ -182,7 +219,7 @@ final class Homes {
     if (!context.roster().isEmpty()) {
       var bare =
           new PeerMessage.Homes(
-              HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of());
+              HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of(), false);
       others.stream()
           .filter(node -> !raft.voters().contains(node))
           .forEach(node -> context.send(node, bare));
@@ -190,35 +227,39 @@ final class Homes {
   }
 
   /** Sends each of so many sessions to the node that then has the fewest, up to a limit there. */
-  private void move(Heard from, int count, int limit) {
-    List<Heard> refuges =
-        (hasFewCommits ? members() : serving())
-            .stream()
-                .filter(to -> !isClosed(to.node) && !slow.isLate(to.node))
-                .filter(to -> to.micros > context.now() - PERIOD_MICROS)
-                .toList();
+  private void move(Heard from, int count, int limit, boolean isPiled) {
+    List<Heard> refuges = refugesFrom(from);
     List<Integer> moves = new ArrayList<>();
     while (moves.size() < count && !refuges.isEmpty()) {
-      Heard to = Collections.min(refuges, Comparator.comparingDouble(this::fullness));
-      if (fullness(to) >= limit) {
+      Heard to = Collections.min(refuges, Comparator.comparingInt(heard -> heard.sessions));
+      if (to.sessions >= limit) {
         break;
       }
       to.sessions++;
       moves.add(to.node);
     }
+    from.sessions -= moves.size();
     if (!moves.isEmpty()) {
-      tell(from, 0, 0, moves);
+      tell(from, 0, 0, moves, isPiled);
     }
   }
 
-  private double fullness(Heard heard) {
-    return isSpared(heard.node) ? heard.sessions / LEADERS_SHARE : heard.sessions;
+  /** A node that rests is one, since these workstations must go somewhere. */
+  private List<Heard> refugesFrom(Heard from) {
+    return serving().stream()
+        .filter(to -> to.node != from.node && !isSlow(to.node) && !slow.isLate(to.node))
+        .filter(to -> to.micros > context.now() - PERIOD_MICROS)
+        .toList();
   }
 
-  private void tell(Heard to, int emptiest, int permille, List<Integer> moves) {
+  private static double mostAround(double mean) {
+    return CROWDED * mean + FEW_SESSIONS;
+  }
+
+  private void tell(Heard to, int emptiest, int permille, List<Integer> moves, boolean isPiled) {
     List<Integer> members = List.copyOf(roster.members());
-    double mean = serving().stream().mapToInt(heard -> heard.sessions).average().orElse(0);
-    double most = CROWDED * mean + FEW_SESSIONS;
+    double most =
+        mostAround(serving().stream().mapToInt(heard -> heard.sessions).average().orElse(0));
     List<Integer> closed =
         members().stream()
             .filter(
@@ -226,7 +267,8 @@ final class Homes {
                     isClosed(heard.node) || (heard.node != context.node() && heard.sessions > most))
             .map(heard -> heard.node)
             .toList();
-    context.send(to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves));
+    context.send(
+        to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves, isPiled));
   }
 
   private List<Heard> members() {
@@ -239,7 +281,13 @@ final class Homes {
 
   /** A leader that is spared gets only the hot writers, who are few and need it soon. */
   private boolean isClosed(int node) {
-    return context.avoids(node) || (slow.isClosed(node) && (!isSpared(node) || slow.isLate(node)));
+    return isSpared(node)
+        ? context.avoids(node) || (slow.isSlow(node) && slow.isLate(node))
+        : isSlow(node) || slow.isResting(node, context.now());
+  }
+
+  private boolean isSlow(int node) {
+    return context.avoids(node) || slow.isSlow(node);
   }
 
   private boolean isSpared(int node) {

@@ -1,58 +1,114 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.wire.PeerMessage.LoadReport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
  * Finds the nodes at which workstations wait much longer than at the others, whether those are busy
- * or faulty. Only a minority can stand out, so what slows all moves nobody. Such a node is closed
- * to referrals until it is as quick as most, and no longer: the others need its capacity. See
- * journal/decisions/the-leader-moves-workstations.md.
+ * or faulty. Only a minority can stand out, so what slows all moves nobody.
+ *
+ * <p>Every move costs a check of a cache, and where hosts take CPU some node always stands out. So
+ * each workstation that leaves has a price in time. Its node gets no referrals for that long, and
+ * the cluster must have earned the time before a node without a backlog sends any away. See
+ * journal/decisions/a-move-has-a-price.md.
  */
 final class SlowGateways {
-  private static final double FACTOR = 1.5;
+  private static final int FACTOR = 2;
   private static final long MARGIN_MICROS = 1_000;
 
-  /** Sound nodes differ by this much. */
-  private static final long QUICK_MARGIN_MICROS = 250;
+  /** A read waits for its node's threads about this often. */
+  private static final int PASSES = 3;
 
   /** Where most nodes take this long, none has time for more handshakes and checks of caches. */
   private static final long OVERLOAD_MICROS = 100_000;
 
-  /** Fewer may be a pause of the collector, or an overload that no node limits yet. */
-  private static final int EVIDENCE_REPORTS = 3;
+  /** Fewer may be a pause of the collector, or the start of an overload of all. */
+  private static final int LATE_REPORTS = 3;
+
+  /** A robbed node that has been emptied looks quick now and then. */
+  private static final int QUICK_REPORTS = 10;
+
+  /** A slow node sends this part of its sessions away after each report. */
+  private static final double SHED = 1.0 / 4;
+
+  private static final long PRICE_MICROS = 400_000;
+  private static final long LONGEST_CLOSURE_MICROS = 120_000_000;
+
+  /** A new leader knows which nodes are closed, and not for how long. */
+  private static final long INHERITED_CLOSURE_MICROS = 30_000_000;
 
   private static final class Verdict {
     int lateReports;
-    boolean isClosed;
+
+    /** It is slow until it has sent this many more reports in a row that are not late. */
+    int quickReportsOwed;
+
+    int sessions;
+    long closedUntilMicros = Long.MIN_VALUE;
+
+    /** Whether half of the nodes are behind, and this one is not. */
+    boolean isNeeded;
   }
 
   private final Map<Integer, Verdict> verdicts = new HashMap<>();
 
-  /** Tells whether the node is slow now, by a new report and the latest of all gateways. */
-  boolean judge(int node, LoadReport own, Collection<LoadReport> all) {
+  /** When all moves so far are paid for. */
+  private long paidMicros = Long.MIN_VALUE;
+
+  /**
+   * Tells how many sessions should leave a node, by a new report and the latest of all gateways.
+   *
+   * @param isOutlier whether it may be sending them away by itself
+   */
+  int judge(int node, LoadReport own, boolean isOutlier, Collection<LoadReport> all, long now) {
+    Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
+    int share = all.stream().mapToInt(LoadReport::sessions).sum() / Math.max(1, all.size());
+    if (isOutlier || isSlow(node)) {
+      charge(verdict, verdict.sessions - own.sessions(), share, now);
+    }
     long usual = median(all.stream().mapToLong(LoadReport::delayMicros).filter(d -> d > 0));
-    // Moves add no capacity, and a new session would escape the refusals that end its backlog.
-    boolean isOverloaded =
-        usual >= OVERLOAD_MICROS || all.stream().anyMatch(LoadReport::limitsUpdates);
-    boolean isLate = !isOverloaded && own.delayMicros() > FACTOR * usual + MARGIN_MICROS;
+    long usualLag = median(all.stream().mapToLong(LoadReport::lagMicros));
     // A node without readers has only its thread to be judged by.
     long excess =
-        own.delayMicros() > 0
-            ? own.delayMicros() - usual
-            : own.lagMicros() - median(all.stream().mapToLong(LoadReport::lagMicros));
-    Verdict verdict = verdicts.computeIfAbsent(node, _ -> new Verdict());
+        own.delayMicros() > 0 ? own.delayMicros() - usual : PASSES * (own.lagMicros() - usualLag);
+    // Moves add no capacity, and a new session would escape the refusals that end its backlog.
+    boolean isOverloaded = usual >= OVERLOAD_MICROS || holdsForHalf(all, LoadReport::limitsUpdates);
+    boolean isLate = !isOverloaded && usual + excess > FACTOR * usual + MARGIN_MICROS;
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
-    boolean isSlow = verdict.lateReports >= EVIDENCE_REPORTS;
-    verdict.isClosed = isSlow || (verdict.isClosed && excess > QUICK_MARGIN_MICROS);
-    return isSlow;
+    if (verdict.lateReports >= LATE_REPORTS || (isLate && (isOutlier || isSlow(node)))) {
+      verdict.quickReportsOwed = QUICK_REPORTS;
+    } else if (isSlow(node)) {
+      verdict.quickReportsOwed--;
+    }
+    verdict.sessions = own.sessions();
+    verdict.isNeeded = !isBehind(own) && holdsForHalf(all, SlowGateways::isBehind);
+
+    int count = (int) Math.ceil(SHED * own.sessions());
+    // The cluster saves up for one node's share at most.
+    boolean isEarned = paidMicros <= now + Math.max(0, share - count) * PRICE_MICROS;
+    boolean pays = isEarned || GatewayLimits.isBehind(excess, own.limitsUpdates());
+    return verdict.lateReports >= LATE_REPORTS && pays ? count : 0;
   }
 
-  void forget() {
+  /** Forgets all else, and takes these nodes for slow until they have shown otherwise. */
+  void suspect(Collection<Integer> nodes, long now) {
     verdicts.clear();
+    for (int node : nodes) {
+      Verdict verdict = new Verdict();
+      verdict.quickReportsOwed = QUICK_REPORTS;
+      verdict.closedUntilMicros = now + INHERITED_CLOSURE_MICROS;
+      verdicts.put(node, verdict);
+    }
+  }
+
+  /** A node that restarts begins afresh. */
+  void keepOnly(Collection<Integer> nodes) {
+    verdicts.keySet().retainAll(nodes);
   }
 
   /** Whether its last report stood out. */
@@ -60,8 +116,32 @@ final class SlowGateways {
     return verdicts.get(node) instanceof Verdict verdict && verdict.lateReports > 0;
   }
 
-  boolean isClosed(int node) {
-    return verdicts.get(node) instanceof Verdict verdict && verdict.isClosed;
+  boolean isSlow(int node) {
+    return verdicts.get(node) instanceof Verdict verdict && verdict.quickReportsOwed > 0;
+  }
+
+  /** Whether it has lately lost workstations, which the others can carry a while longer. */
+  boolean isResting(int node, long now) {
+    return verdicts.get(node) instanceof Verdict verdict
+        && now < verdict.closedUntilMicros
+        && !verdict.isNeeded;
+  }
+
+  private void charge(Verdict verdict, int moves, int share, long now) {
+    if (moves > 0) {
+      long price = moves * PRICE_MICROS;
+      paidMicros = Math.min(Math.max(paidMicros, now) + price, now + share * PRICE_MICROS);
+      verdict.closedUntilMicros =
+          Math.min(Math.max(verdict.closedUntilMicros, now) + price, now + LONGEST_CLOSURE_MICROS);
+    }
+  }
+
+  private static boolean isBehind(LoadReport load) {
+    return GatewayLimits.isBehind(load.delayMicros(), load.limitsUpdates());
+  }
+
+  private static boolean holdsForHalf(Collection<LoadReport> all, Predicate<LoadReport> test) {
+    return 2 * all.stream().filter(test).count() >= all.size();
   }
 
   private static long median(LongStream values) {

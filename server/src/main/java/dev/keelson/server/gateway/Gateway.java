@@ -34,6 +34,7 @@ import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -115,7 +116,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
-    this.affinity = new Affinity(context, core, feed, writers::all);
+    this.affinity = new Affinity(context, context.agent - 1, core, feed, writers::all);
     this.evacuation =
         new Evacuation(context, sessions, session -> affinity.refugesFor(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
@@ -252,6 +253,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     Delays delays = new Delays(threadWaits, admissionWaits, core.takeWaits());
     threadWaits = Delays.Waits.NONE;
     admissionWaits = Delays.Waits.NONE;
+    affinity.setBehind(GatewayLimits.isBehind(delays.meanMicros(), commits.wereLatelyLimited()));
     return new ToCore.Report(
         sessions.all().size(),
         affinity.loads(),

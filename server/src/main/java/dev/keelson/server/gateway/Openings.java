@@ -29,6 +29,8 @@ final class Openings implements LedgerView.Listener {
   private static final String AT_SECOND_SITE =
       "it is a mirror, which serves only after `keelson take-over` or `keelson switch-over`";
 
+  private static final int FEW_OPENINGS = 8;
+
   private final AgentContext context;
   private final LedgerView feed;
   private final Sessions sessions;
@@ -38,6 +40,8 @@ final class Openings implements LedgerView.Listener {
   private final ClientReleases releases;
   private Reply.Members announced = new Reply.Members(List.of());
   private boolean draining;
+  private boolean hasServed;
+  private int queuedAtStart;
 
   Openings(
       AgentContext context,
@@ -68,8 +72,27 @@ final class Openings implements LedgerView.Listener {
           Reason.LIMIT,
           "A client's name may have " + Limits.NAME_CHARS + " characters at most");
     } else {
-      readIndex.whenPresent(session, Request.Sync.NOW, () -> welcome(session, call, request));
+      boolean isPassedOn = !hasServed && isOthersTurn();
+      readIndex.whenPresent(
+          session,
+          Request.Sync.NOW,
+          () -> {
+            hasServed = true;
+            if (isPassedOn) {
+              turnAway(session, call, Reason.UNAVAILABLE, "it has just started, and has its share");
+            } else {
+              welcome(session, call, request);
+            }
+          });
     }
+  }
+
+  /**
+   * After an outage all workstations queue at the node that listened first. It keeps its share of
+   * that queue. The others try another node, before any has begun to check its cache here.
+   */
+  private boolean isOthersTurn() {
+    return ++queuedAtStart > FEW_OPENINGS && queuedAtStart % Math.max(1, gateways().size()) != 0;
   }
 
   Reply describe(Session session) {

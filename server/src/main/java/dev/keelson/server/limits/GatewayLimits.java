@@ -120,7 +120,15 @@ public final class GatewayLimits {
    */
   public static final int MAX_NODES_TO_ASK_AHEAD = 24;
 
+  /** Where a read waits this long at its gateway, a busy workstation gets a backlog. */
+  public static final long BEHIND_MICROS = 25_000;
+
   private GatewayLimits() {}
+
+  /** Whether the workstations of a gateway that reports these figures have a backlog. */
+  public static boolean isBehind(long delayMicros, boolean limitsUpdates) {
+    return delayMicros >= BEHIND_MICROS || limitsUpdates;
+  }
 
   /**
    * For how long a node goes by what it last heard of revocations. It outlasts an election, and

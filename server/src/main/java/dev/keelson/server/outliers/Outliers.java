@@ -39,6 +39,9 @@ public final class Outliers {
   /** Commits go on without a slow disk, but not the feed once its log is stuck. */
   private static final long STUCK_DISK_MICROS = 1_000_000;
 
+  /** A node that stalls for less can serve some workstations, and the leader finds how many. */
+  private static final long STARVED_MICROS = 50_000;
+
   /** Such a wait is reported even if every node has it. */
   private static final long HUNG_DISK_MICROS = 3_000_000;
 
@@ -260,6 +263,7 @@ public final class Outliers {
     return switch (own.reason()) {
       case STOPPING -> ORDERLY_EVACUATION_MICROS;
       case DISK -> own.value() > STUCK_DISK_MICROS ? SLOW_EVACUATION_MICROS : 0;
+      case CPU -> own.value() > STARVED_MICROS ? SLOW_EVACUATION_MICROS : 0;
       default -> SLOW_EVACUATION_MICROS;
     };
   }

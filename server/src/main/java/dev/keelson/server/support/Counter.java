@@ -28,6 +28,8 @@ public enum Counter implements Metric {
   PUSHES("Messages of changes that were sent to clients unasked."),
   SESSIONS_OPENED("Sessions that clients opened at this node."),
   SESSIONS_REFERRED("Sessions that were referred to another node."),
+  SESSIONS_SHED(
+      "Sessions that the leader ordered away because this node was slow or had far too many."),
   SESSIONS_EVACUATED("Sessions that were sent away because this node was slow or stopping."),
   SESSIONS_LAPSED("Sessions that ended because their clients were silent for a whole lease."),
   SESSIONS_DROPPED(

@@ -512,6 +512,7 @@ public sealed interface PeerMessage {
    * @param roster the nodes that should serve workstations. If it is empty, any may
    * @param closed those of them that are slow or crowded, and take no more for now
    * @param moves for each session that the receiver should send away at once, the node to go to
+   * @param isPiled whether they go because it has far too many, so that idle ones go too
    */
   @Tag(16)
   record Homes(
@@ -520,7 +521,8 @@ public sealed interface PeerMessage {
       int permille,
       @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> roster,
       @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> closed,
-      @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves)
+      @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves,
+      @Since(value = FormatVersion.V0_8, droppable = true) boolean isPiled)
       implements PeerMessage {}
 
   /**

@@ -28,7 +28,8 @@ class HomePlannerTest {
   void loadsAreEvenAndEveryHomeHasAReplica(int nodes) {
     Topology topology = cluster(nodes);
     List<WriterLoad> writers = writers(500 * nodes, 2 * nodes);
-    HomeTable table = HomePlanner.revise(HomeTable.EMPTY, topology, allBut(1, nodes), writers);
+    HomeTable table =
+        HomePlanner.revise(HomeTable.EMPTY, topology, allBut(1, nodes), _ -> true, writers);
 
     assertThat(loads(table, writers).keySet()).isEqualTo(allBut(1, nodes));
     assertThat(busiestOverMean(table, writers)).isLessThan(1.15);
@@ -39,9 +40,9 @@ class HomePlannerTest {
   @Test
   void chanceMovesNobody() {
     HomeTable table =
-        HomePlanner.revise(HomeTable.EMPTY, cluster(6), allBut(1, 6), writers(9000, 12));
+        HomePlanner.revise(HomeTable.EMPTY, cluster(6), allBut(1, 6), _ -> true, writers(9000, 12));
     for (int round = 0; round < 20; round++) {
-      assertThat(HomePlanner.revise(table, cluster(6), allBut(1, 6), writers(9000, 12)))
+      assertThat(HomePlanner.revise(table, cluster(6), allBut(1, 6), _ -> true, writers(9000, 12)))
           .isEqualTo(table);
     }
   }
@@ -49,8 +50,9 @@ class HomePlannerTest {
   @Test
   void aNewLeaderLeavesMostWorkstationsWhereTheyAre() {
     List<WriterLoad> writers = writers(3000, 12);
-    HomeTable before = HomePlanner.revise(HomeTable.EMPTY, cluster(6), allBut(1, 6), writers);
-    HomeTable after = HomePlanner.revise(before, cluster(6), allBut(2, 6), writers);
+    HomeTable before =
+        HomePlanner.revise(HomeTable.EMPTY, cluster(6), allBut(1, 6), _ -> true, writers);
+    HomeTable after = HomePlanner.revise(before, cluster(6), allBut(2, 6), _ -> true, writers);
 
     assertThat(loads(after, writers).keySet()).isEqualTo(allBut(2, 6));
     assertThat(busiestOverMean(after, writers)).isLessThan(1.15);
@@ -64,7 +66,8 @@ class HomePlannerTest {
   @Test
   void aShardThatEveryoneWritesSpillsOverItsReplicas() {
     List<WriterLoad> writers = writers(3000, 1);
-    HomeTable table = HomePlanner.revise(HomeTable.EMPTY, cluster(12), allBut(1, 12), writers);
+    HomeTable table =
+        HomePlanner.revise(HomeTable.EMPTY, cluster(12), allBut(1, 12), _ -> true, writers);
     assertThat(loads(table, writers)).hasSize(11);
     assertThat(busiestOverMean(table, writers)).isLessThan(1.6);
   }

@@ -66,6 +66,7 @@ public final class Affinity {
   }
 
   private final AgentContext context;
+  private final int index;
   private final LogView log;
   private final LedgerView feed;
   private final Supplier<List<Writer>> writers;
@@ -82,10 +83,17 @@ public final class Affinity {
   private List<Integer> closed = List.of();
   private int referredToLeader;
   private int turn;
+  private boolean isBehind;
 
+  /** {@code index} is that of its gateway among the node's, from 0. */
   public Affinity(
-      AgentContext context, LogView log, LedgerView feed, Supplier<List<Writer>> writers) {
+      AgentContext context,
+      int index,
+      LogView log,
+      LedgerView feed,
+      Supplier<List<Writer>> writers) {
     this.context = context;
+    this.index = index;
     this.log = log;
     this.feed = feed;
     this.writers = writers;
@@ -115,7 +123,10 @@ public final class Affinity {
     return loads;
   }
 
-  /** The nodes that a session may be sent to: those with the shard that it writes, or else all. */
+  /**
+   * The nodes that a session may be sent to: those with the shard that it writes, or else all.
+   * Closed ones are left out, unless too few would remain.
+   */
   public List<Topology.Node> refugesFor(Writer writer) {
     Topology topology = feed.ledger().topology();
     List<Topology.Node> sound =
@@ -123,7 +134,9 @@ public final class Affinity {
             .filter(node -> !node.draining() && !context.avoids(node.id()))
             .filter(node -> node.id() != log.leader() || !sparesLeader(topology))
             .toList();
-    List<Topology.Node> open = preferring(sound, node -> roster.contains(node.id()));
+    List<Topology.Node> serving = preferring(sound, node -> roster.contains(node.id()));
+    List<Topology.Node> quick = serving.stream().filter(node -> isOpen(node.id())).toList();
+    List<Topology.Node> open = 2 * quick.size() > serving.size() ? quick : serving;
     // The replicas of a large cluster's shard seldom serve, and the one that does would get all.
     return open.size() == sound.size()
             && writer.affinity.writes.load(context.now()) instanceof WriterLoad load
@@ -136,23 +149,39 @@ public final class Affinity {
     return nodes.stream().anyMatch(isBetter) ? nodes.stream().filter(isBetter).toList() : nodes;
   }
 
+  /** Hears whether this gateway's workstations have lately had a backlog. */
+  public void setBehind(boolean isBehind) {
+    this.isBehind = isBehind;
+  }
+
   public void onHomes(PeerMessage.Homes homes, Predicate<Writer> isActive) {
     table = homes.table();
     tableEndMicros = context.now() + TABLE_LIFE_MICROS;
     roster = homes.roster();
     closed = homes.closed();
-    if (!homes.moves().isEmpty() && roster.contains(context.node())) {
-      shed(homes.moves(), isActive);
+    if (homes.isPiled()) {
+      shed(
+          homes.moves(),
+          1,
+          one -> !one.affinity.writes.belongsTo(context.node(), table, context.now()));
+    } else if (!homes.moves().isEmpty() && roster.contains(context.node())) {
+      // Idle ones would gain nothing.
+      List<Writer> all = writers.get();
+      shed(
+          homes.moves(),
+          all.stream().filter(isActive).count() / Math.max(1.0, all.size()),
+          isActive);
     } else if (!homes.moves().isEmpty()) {
       writers.get().stream()
           .filter(writer -> isReferable(writer) && !staysAtLeader(writer))
-          .forEach(writer -> refer(writer, nextOf(homes.moves()), true));
+          .forEach(
+              writer -> order(writer, nextOf(homes.moves()), to -> new Reply.Redirect(to, true)));
     }
-    if (homes.emptiest() != 0) {
+    if (homes.emptiest() != 0 && isOpen(homes.emptiest())) {
       List<Writer> all = writers.get();
       all.stream()
           .filter(writer -> isReferable(writer) && writer.affinity.hotWriterCommits == 0)
-          .filter(writer -> writer.affinity.writes.isIdle(context.now()))
+          .filter(writer -> writer.affinity.writes.isHomeless(context.node(), table, context.now()))
           .limit(Math.ceilDiv(all.size() * homes.permille(), 1000))
           .forEach(writer -> refer(writer, homes.emptiest(), false));
     }
@@ -184,18 +213,41 @@ public final class Affinity {
   }
 
   /**
-   * Sends this gateway's part of a slow node's sessions away. Idle ones would gain nothing, and the
-   * hot writers go last. A referral would wait for a moment without calls, which never comes here.
+   * Sends this gateway's part of the node's sessions away, less those that are still on their way.
+   * The hot writers stay at the leader, which their changes would pass anyway.
+   *
+   * @param part how much of the order to carry out
    */
-  private void shed(List<Integer> moves, Predicate<Writer> isActive) {
-    List<Writer> all = writers.get();
-    List<Writer> active = all.stream().filter(isActive).toList();
-    int sessions = Math.max(1, all.size() * context.tuning().gateways());
-    active.stream()
-        .filter(this::isReferable)
-        .sorted(Comparator.comparing(this::staysAtLeader))
-        .limit(Math.ceilDiv(moves.size() * active.size(), sessions))
-        .forEach(writer -> tell(writer, nextOf(moves), Reply.Leave::new));
+  private void shed(List<Integer> moves, double part, Predicate<Writer> mayGo) {
+    List<Writer> movable =
+        writers.get().stream().filter(mayGo).filter(one -> !staysAtLeader(one)).toList();
+    int gateways = context.tuning().gateways();
+    List<Integer> places =
+        new ArrayList<>(
+            moves.subList(
+                moves.size() * index / gateways,
+                Math.ceilDiv(moves.size() * (index + 1), gateways)));
+    long leaving = movable.stream().filter(one -> !isReferable(one)).count();
+    // A referral loses no call, but waits for a moment without any, which a backlog never has.
+    Function<String, Reply> advice =
+        isBehind ? Reply.Leave::new : to -> new Reply.Redirect(to, true);
+    for (Writer writer :
+        movable.stream()
+            .filter(this::isReferable)
+            .sorted(
+                Comparator.comparingLong((Writer one) -> one.affinity.referableMicros)
+                    .thenComparing(one -> homeOf(one) == context.node()))
+            .limit(Math.max(0, (long) Math.ceil(part * places.size()) - leaving))
+            .toList()) {
+      // One that goes to its home need not move again.
+      Integer to = places.contains(homeOf(writer)) ? homeOf(writer) : nextOf(places);
+      places.remove(/* element */ to);
+      order(writer, to, advice);
+    }
+  }
+
+  private int homeOf(Writer writer) {
+    return writer.affinity.writes.homeBy(table, context.now());
   }
 
   private int nextOf(List<Integer> moves) {
@@ -212,14 +264,28 @@ public final class Affinity {
 
   private void referHome(Writer writer, int spared) {
     int home = writer.affinity.writes.homeAwayFrom(context.node(), table);
-    if (home != 0
-        && home != spared
-        && context.now() >= referralMicros.getOrDefault(home, Long.MIN_VALUE)) {
-      boolean isUrgent = context.node() == spared;
-      referralMicros.put(
-          home, context.now() + (isUrgent ? LEADER_GAP_MICROS : REFERRAL_GAP_MICROS));
-      refer(writer, home, isUrgent);
+    if (home == 0 || home == spared) {
+      return;
+    } else if (context.node() != spared) {
+      if (isOpen(home) && isTurnOf(home, REFERRAL_GAP_MICROS)) {
+        refer(writer, home, false);
+      }
+    } else if (isTurnOf(home, LEADER_GAP_MICROS)) {
+      // The leader's writers cannot wait for their home to open.
+      List<Integer> refuges = refugesFor(writer).stream().map(Topology.Node::id).toList();
+      refer(
+          writer,
+          (isOpen(home) && !context.avoids(home)) || refuges.isEmpty() ? home : nextOf(refuges),
+          true);
     }
+  }
+
+  private boolean isTurnOf(int home, long gapMicros) {
+    boolean isDue = context.now() >= referralMicros.getOrDefault(home, Long.MIN_VALUE);
+    if (isDue) {
+      referralMicros.put(home, context.now() + gapMicros);
+    }
+    return isDue;
   }
 
   private void referToLeader(Writer writer) {
@@ -227,25 +293,34 @@ public final class Affinity {
       referredToLeader = 0;
     }
     int nodes = roster.isEmpty() ? feed.ledger().topology().nodes().size() : roster.size();
-    if (referredToLeader <= MAX_HOT_WRITERS / (nodes * context.tuning().gateways())) {
+    if (isOpen(log.leader())
+        && referredToLeader <= MAX_HOT_WRITERS / (nodes * context.tuning().gateways())) {
       refer(writer, log.leader(), true);
       referredToLeader += isReferable(writer) ? 0 : 1;
     }
   }
 
-  private void refer(Writer writer, int to, boolean isUrgent) {
-    tell(writer, to, address -> new Reply.Redirect(address, isUrgent));
+  private boolean isOpen(int node) {
+    return !closed.contains(node);
   }
 
-  private void tell(Writer writer, int to, Function<String, Reply> advice) {
+  private void refer(Writer writer, int to, boolean isUrgent) {
+    tell(writer, to, Counter.SESSIONS_REFERRED, address -> new Reply.Redirect(address, isUrgent));
+  }
+
+  private void order(Writer writer, int to, Function<String, Reply> advice) {
+    tell(writer, to, Counter.SESSIONS_SHED, advice);
+  }
+
+  private void tell(Writer writer, int to, Counter kind, Function<String, Reply> advice) {
     feed.ledger()
         .topology()
         .node(to)
-        .filter(node -> !node.draining() && !context.avoids(to) && !closed.contains(to))
+        .filter(node -> !node.draining() && !context.avoids(to))
         .ifPresent(
             node -> {
               writer.affinity.referableMicros = context.now() + REPEAT_MICROS;
-              context.count(Counter.SESSIONS_REFERRED);
+              context.count(kind);
               writer.tell(advice.apply(node.address()));
             });
   }

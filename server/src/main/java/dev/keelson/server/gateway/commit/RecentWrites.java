@@ -40,7 +40,22 @@ final class RecentWrites {
     commits++;
   }
 
-  boolean isIdle(long now) {
+  /** Whether it is not known to belong on this node, and has too few writes to be sent home. */
+  boolean isHomeless(int here, HomeTable table, long now) {
+    return isIdle(now) || (count < KEPT && homeBy(table, now) != here);
+  }
+
+  /** Whether it would be referred back if it left. */
+  boolean belongsTo(int here, HomeTable table, long now) {
+    return count >= KEPT && homeBy(table, now) == here;
+  }
+
+  /** The home of most of its writes, or 0. */
+  int homeBy(HomeTable table, long now) {
+    return load(now) instanceof WriterLoad load ? table.homeOf(load.page()) : 0;
+  }
+
+  private boolean isIdle(long now) {
     return count == 0 || now > lastMicros + IDLE_MICROS;
   }
 
