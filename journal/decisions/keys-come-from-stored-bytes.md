@@ -8,7 +8,7 @@ One program's constructor turns a drawing's number to upper case, and another st
 
 ## The rule
 
-`get` and `find` refuse such a member. `modify` reads it, and so stores the key. A watch's `Change.value` has no view of the table, and does not refuse.
+`get` and `find` refuse such a member. `modify` reads it, and so stores the key. A watch's `Change.value` refuses it too, by [the definition that it brings](../bugs/a-change-was-unchecked-in-an-outage.md).
 
 The first version refused in views of the past too. An independent model tester showed that a baseline could then never be read again, since nobody can mend it.
 Such a view now gives the member, and from then on refuses queries of that index. A query that comes before the `get` still goes by the stored keys, as it does in the present.
