@@ -7,6 +7,7 @@ import dev.keelson.objects.BoxIndex;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.StoredAs;
 import dev.keelson.objects.Table;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.testkit.TestDatabase;
@@ -14,8 +15,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -214,6 +219,76 @@ class QueryAndUpdateTest {
     update(Files.writeString(file, Files.readString(file).replace(",,7", ",,200")), "--apply");
 
     assertThat(db.<Valve>read(view -> view.get(valve)).turns).isEqualTo((byte) 7);
+  }
+
+  /** So no command can tell the field that refuses a value from the one that must take it. */
+  @Test
+  void aNarrowFieldLeavesNoTraceInWhatIsStored() {
+    enum Status {
+      DRAFT
+    }
+    @StoredAs("Valve")
+    record Narrow(byte turns, Status status, char size) {}
+    @StoredAs("Valve")
+    record Wide(int turns, String status, String size) {}
+    db.write(
+        tx ->
+            assertThat(tx.raw().get(tx.create(new Narrow((byte) 7, Status.DRAFT, 'A')).id()))
+                .isEqualTo(tx.raw().get(tx.create(new Wide(7, "DRAFT", "A")).id())));
+  }
+
+  sealed interface Section {
+    record Tube(int size) implements Section {}
+
+    record Bar(double size, String finish) implements Section {}
+  }
+
+  record Order(LocalDate due, Instant placed, UUID key, String note, Section section) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "2024-02-01|2024-02-30|LocalDate",
+        "2024-02-01|2024-02-01T10:00|LocalDate",
+        "T10:00:01Z|T10:00|Instant",
+        "-000000000001|-00000000000g|UUID",
+        ",40|,40.5|whole numbers",
+        "Tube|Bar|record's type",
+        "2024-02-01|2025-12-31|",
+        "T10:00:01Z|T11:30:00Z|",
+        "-000000000001|-00000000000A|",
+        "2023-05-05|next spring|",
+        ",2.5|,2.75|",
+      })
+  void aValueIsStoredOnlyIfItFitsWhatTheOtherRowsShow(
+      String old, String edit, @Nullable String refusal) throws IOException {
+    Table<Order> orders = db.update(tx -> tx.createTable(Order.class));
+    List<Order> before =
+        List.of(
+            order(1, "2023-05-05", new Section.Tube(40)),
+            order(2, "soon", new Section.Bar(2.5, "raw")));
+    List<Ref<Order>> refs =
+        db.update(tx -> before.stream().map(each -> orders.create(tx, each)).toList());
+    Path file = folder.resolve("orders.csv");
+    String columns = "--select=due,placed,key,note,section.@type,section.size";
+    keelson("query", orders.id(), columns, "--csv", file, cluster).succeeds();
+
+    Run run = update(Files.writeString(file, Files.readString(file).replace(old, edit)), "--apply");
+
+    List<Order> after = db.read(view -> view.getAll(refs));
+    if (refusal == null) {
+      assertThat(run.succeeds()).contains("stored 1 changed cells");
+      assertThat(after).isNotEqualTo(before);
+    } else {
+      assertThat(run.err()).contains(refusal);
+      assertThat(after).isEqualTo(before);
+    }
+  }
+
+  private static Order order(int n, String note, Section section) {
+    Instant placed = Instant.parse("2020-01-01T10:00:00Z").plusSeconds(n);
+    return new Order(LocalDate.of(2024, 2, n), placed, new UUID(0, n), note, section);
   }
 
   private long setCount(Ref<Part> part, int count) {

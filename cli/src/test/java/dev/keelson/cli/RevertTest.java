@@ -10,6 +10,7 @@ import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.StoredAs;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 import dev.keelson.objects.WrongTypeException;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +117,39 @@ class RevertTest {
     revert("--apply");
 
     assertThat(ann.<Span>read(view -> view.get(span)).aft).isEqualTo(50);
+  }
+
+  @Test
+  void fieldsThatAMigrationChangedTogetherStayTogether() {
+    @StoredAs("Plate")
+    record Old(String size, String status) {}
+    @StoredAs("Plate")
+    record Next(int length, int width, String status) {}
+    List<Long> plates =
+        ann.update(tx -> Stream.of(1, 2).map(_ -> tx.create(new Old("3x4", "new")).id()).toList());
+    byte[] migrated = ann.update(tx -> tx.raw().get(tx.create(new Next(3, 4, "spoiled")).id()));
+    script.raw().write(tx -> plates.forEach(id -> tx.put(id, migrated)));
+    Ref<Next> edited = Ref.of(Next.class, plates.getFirst());
+    ann.write(tx -> tx.modify(edited, old -> new Next(5, old.width, old.status)));
+
+    assertThat(revert("--apply", "--keep-conflicts").succeeds()).contains("size, width: added");
+    setStatus(script, parts.get(0), "spoiled");
+    revert("--apply", "--keep-conflicts").succeeds();
+
+    assertThat(ann.<Next>read(view -> view.get(edited))).isEqualTo(new Next(5, 4, "new"));
+    assertThat(ann.<Old>read(view -> view.get(Ref.of(Old.class, plates.getLast()))))
+        .isEqualTo(new Old("3x4", "new"));
+  }
+
+  /** So no command can tell the record whose mix is unreadable from the one whose mix it owes. */
+  @Test
+  void aConstructorsCheckLeavesNoTraceInWhatIsStored() {
+    @StoredAs("Span")
+    record Unchecked(int aft, int fore) {}
+    ann.write(
+        tx ->
+            assertThat(tx.raw().get(tx.create(new Span(3, 10)).id()))
+                .isEqualTo(tx.raw().get(tx.create(new Unchecked(3, 10)).id())));
   }
 
   @ParameterizedTest

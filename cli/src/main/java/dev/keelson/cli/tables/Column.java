@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
+import dev.keelson.objects.internal.codec.SealedBinding;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,6 +42,22 @@ public record Column(String name) {
 
   JsonNode ownValueIn(ObjectNode member) {
     return holderIn(member).path(pathIn(member).getLast());
+  }
+
+  /** The types of the nested records on the way to the value, where those state them. */
+  List<String> variantsIn(ObjectNode member) {
+    List<String> path = pathIn(member);
+    List<String> types = new ArrayList<>();
+    JsonNode holder = member;
+    for (String field : path.subList(0, path.size() - 1)) {
+      holder = holder.path(field);
+      types.add(holder.path(SealedBinding.TYPE_FIELD).asText());
+    }
+    return types;
+  }
+
+  boolean namesAVariantIn(ObjectNode member) {
+    return pathIn(member).getLast().equals(SealedBinding.TYPE_FIELD);
   }
 
   /** Returns false if the member lacks the nested record that would hold the value. */

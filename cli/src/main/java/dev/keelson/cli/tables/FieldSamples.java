@@ -1,12 +1,37 @@
 package dev.keelson.cli.tables;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.objects.WrongTypeException;
+import dev.keelson.objects.internal.codec.Scalars;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a sheet's objects of one type show of one field, since the database has no schema. */
 final class FieldSamples {
+  /** The types that are stored as text, and read only some texts. */
+  private static final List<Class<?>> SPELLED =
+      List.of(
+          UUID.class,
+          Instant.class,
+          OffsetDateTime.class,
+          LocalDateTime.class,
+          LocalDate.class,
+          LocalTime.class,
+          Duration.class);
+
+  /** Those of them that read every text so far. */
+  private final List<Class<?>> spellings = new ArrayList<>(SPELLED);
+
   private @Nullable JsonNode first;
   private @Nullable JsonNode fraction;
   private @Nullable JsonNode widenedFloat;
@@ -24,6 +49,9 @@ final class FieldSamples {
     }
     if (value.isNull() || "".equals(value.textValue())) {
       blanks.add(value);
+    }
+    if (value.isTextual()) {
+      spellings.removeIf(type -> !reads(type, value));
     }
     if (mayBeRefused(value)) {
       tried.add(value.asText());
@@ -58,14 +86,33 @@ final class FieldSamples {
     } else if (model.isNumber() && fraction != null) {
       model = fraction;
     }
-    return cell.valueLike(model, old);
+    JsonNode value = cell.valueLike(model, old);
+    for (Class<?> type : spellings) {
+      if (value.isTextual() && !reads(type, value)) {
+        throw new Cell.MisfitException(
+            "all its values are of the type %s, such as %s"
+                .formatted(type.getSimpleName(), model.asText()));
+      }
+    }
+    return value;
+  }
+
+  private static boolean reads(Class<?> type, JsonNode text) {
+    try {
+      Scalars.builtIn(type).orElseThrow().read(text);
+      return true;
+    } catch (WrongTypeException e) {
+      return false;
+    }
   }
 
   /** Whether nothing shows that the field's class accepts this value. */
   boolean isUntried(JsonNode value) {
     return value.isFloatingPointNumber()
         ? !outgrowsAFloat && !SheetNumber.fitsAFloat(value.decimalValue())
-        : mayBeRefused(value) && !tried.contains(value.asText());
+        : mayBeRefused(value)
+            && (!value.isTextual() || spellings.isEmpty())
+            && !tried.contains(value.asText());
   }
 
   private static boolean mayBeRefused(JsonNode value) {

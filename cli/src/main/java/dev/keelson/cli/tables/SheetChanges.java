@@ -35,7 +35,7 @@ public final class SheetChanges {
   /** A row with edited cells, and its object as the sheet was given it. */
   private record Edited(Sheet.Line line, byte[] stored, Document value, List<Integer> columns) {}
 
-  private record Field(String type, int column) {}
+  private record Field(String type, List<String> variants, int column) {}
 
   private final Sheet sheet;
   private final List<Edited> edited = new ArrayList<>();
@@ -146,7 +146,7 @@ public final class SheetChanges {
     List<Integer> changed = new ArrayList<>();
     for (int i = 0; i < sheet.columns().size(); i++) {
       JsonNode given = sheet.columns().get(i).valueIn(value.fields(), then);
-      samples.computeIfAbsent(new Field(value.type(), i), _ -> new FieldSamples()).add(given);
+      samples.computeIfAbsent(fieldOf(value, i), _ -> new FieldSamples()).add(given);
       if (!sheet.cell(line, i).shows(given)) {
         changed.add(i);
       }
@@ -165,9 +165,11 @@ public final class SheetChanges {
         JsonNode from = column.ownValueIn(row.value.fields());
         if (column.isOfAnotherObject(row.value.fields())) {
           throw new Cell.MisfitException("the column is another object's");
+        } else if (column.namesAVariantIn(row.value.fields())) {
+          throw new Cell.MisfitException("it names a record's type, and another has other fields");
         }
         sheet.checkThatItIsWhole(row.line, i);
-        FieldSamples field = Objects.requireNonNull(samples.get(new Field(row.value.type(), i)));
+        FieldSamples field = Objects.requireNonNull(samples.get(fieldOf(row.value, i)));
         JsonNode to = field.valueOf(sheet.cell(row.line, i), from);
         if (!column.set(row.value.fields(), to)) {
           throw new Cell.MisfitException("the object lacks the record that would hold it");
@@ -183,6 +185,10 @@ public final class SheetChanges {
                     row.line.number(), column.name(), row.line.cells().get(i), e.getMessage()));
       }
     }
+  }
+
+  private Field fieldOf(Document value, int column) {
+    return new Field(value.type(), sheet.columns().get(column).variantsIn(value.fields()), column);
   }
 
   private static String staleRow(Sheet.Line line) {

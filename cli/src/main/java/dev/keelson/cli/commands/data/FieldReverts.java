@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.data;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.client.History.Change;
 import dev.keelson.client.Transaction;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +53,18 @@ final class FieldReverts {
     }
     Map<Long, byte @Nullable []> values = new TreeMap<>();
     List<String> changes = new ArrayList<>();
+    List<String> ofFields = new ArrayList<>(conflicts.ofFields());
     planned.forEach(
         (id, course) -> {
           byte[] present = tx.get(id);
           byte[] next = course.reverted(present, plan::fateOf);
+          Set<String> torn = course.tornApart(present, next, plan::fateOf);
+          if (!torn.isEmpty()) {
+            next = ObjectCourse.keeping(torn, requireNonNull(present), requireNonNull(next));
+            ofFields.add(
+                "object %d, %s: added, removed or retyped together with a field that has been written since"
+                    .formatted(id, String.join(", ", torn)));
+          }
           if (!Arrays.equals(present, next)) {
             values.put(id, next);
             changes.addAll(describe(id, present, next));
@@ -67,7 +78,7 @@ final class FieldReverts {
               "without commit %d, %s would refer to object %d, which would not exist"
                   .formatted(each.commit(), each.holder(), each.target()));
     }
-    return new Outcome(plan, changes, conflicts.ofFields(), mustStay);
+    return new Outcome(plan, changes, ofFields, mustStay);
   }
 
   private static List<String> describe(long id, byte @Nullable [] old, byte @Nullable [] next) {

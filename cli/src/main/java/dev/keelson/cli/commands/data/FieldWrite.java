@@ -22,8 +22,14 @@ sealed interface FieldWrite {
    *
    * @param values empty for a field that it removed
    * @param isChange false if it changed no field. It can then only have been meant to set them all
+   * @param reshaped those that it added, removed or gave another kind of value, as a migration does
    */
-  record Fields(long commit, String type, Map<String, Optional<JsonNode>> values, boolean isChange)
+  record Fields(
+      long commit,
+      String type,
+      Map<String, Optional<JsonNode>> values,
+      boolean isChange,
+      List<String> reshaped)
       implements FieldWrite {}
 
   /** A creation, a deletion, or a change of anything but a record's fields. */
@@ -40,7 +46,17 @@ sealed interface FieldWrite {
         changed.isEmpty() ? new FieldMerge(List.of(), before, after).fields() : changed;
     Map<String, Optional<JsonNode>> values = new LinkedHashMap<>();
     names.forEach(name -> values.put(name, Optional.ofNullable(after.fields().get(name))));
-    return new Fields(commit, after.type(), values, !changed.isEmpty());
+    List<String> reshaped =
+        changed.stream()
+            .filter(name -> !areOfOneKind(before.fields().path(name), after.fields().path(name)))
+            .toList();
+    return new Fields(commit, after.type(), values, !changed.isEmpty(), reshaped);
+  }
+
+  /** Whether both are absent, or both could be values of one declared type. */
+  static boolean areOfOneKind(JsonNode one, JsonNode other) {
+    return one.getNodeType() == other.getNodeType()
+        || ((one.isNull() || other.isNull()) && !one.isMissingNode() && !other.isMissingNode());
   }
 
   /** Null unless it is an application's record that can be rewritten without loss. */

@@ -1,15 +1,19 @@
 package dev.keelson.cli.commands.data;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.keelson.cli.commands.data.FieldWrite.Fields;
 import dev.keelson.cli.commands.data.FieldWrite.Whole;
 import dev.keelson.client.internal.Revert.Fate;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.merge.FieldMerge;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,53 @@ final class ObjectCourse {
         areAllAuthors ? differences : differences.stream().filter(ofAuthor::contains).toList();
     back.forEach(name -> set(now, name, wanted.fields().get(name)));
     return back.isEmpty() ? present : now.encode();
+  }
+
+  /**
+   * The fields that must not go from the present value to the reverted one, since that would leave
+   * half of a migration. No program has declared such a record.
+   */
+  Set<String> tornApart(
+      byte @Nullable [] present, byte @Nullable [] next, LongFunction<Fate> fates) {
+    Set<String> torn = new TreeSet<>();
+    Set<String> writtenLater = new HashSet<>();
+    for (FieldWrite write : writes.reversed()) {
+      Fate fate = fates.apply(write.commit());
+      if (write instanceof Fields fields && fate == Fate.STANDS) {
+        writtenLater.addAll(fields.values().keySet());
+      } else if (write instanceof Fields fields
+          && fate != Fate.CANCELLED
+          && !Collections.disjoint(fields.reshaped(), writtenLater)) {
+        Document now = FieldWrite.recordIn(present);
+        Document then = FieldWrite.recordIn(next);
+        if (now != null && then != null && reshapedSince(fields, now).isEmpty()) {
+          torn.addAll(reshapedSince(fields, then));
+        }
+      }
+    }
+    return torn;
+  }
+
+  /** Those of the fields that a write reshaped which have another shape in this value. */
+  private static List<String> reshapedSince(Fields write, Document value) {
+    return write.reshaped().stream()
+        .filter(
+            name ->
+                !FieldWrite.areOfOneKind(
+                    write
+                        .values()
+                        .getOrDefault(name, Optional.empty())
+                        .orElse(MissingNode.getInstance()),
+                    value.fields().path(name)))
+        .toList();
+  }
+
+  /** The reverted value, with these fields as they are now. */
+  static byte[] keeping(Set<String> fields, byte[] present, byte[] next) {
+    Document source = Document.decode(present);
+    Document result = Document.decode(next);
+    fields.forEach(name -> set(result, name, source.fields().get(name)));
+    return FieldMerge.differences(source, result).isEmpty() ? present : result.encode();
   }
 
   private static void set(Document document, String field, @Nullable JsonNode value) {
