@@ -91,6 +91,8 @@ public final class HeapMeter {
   private Shape shapeOf(Class<?> type, Map<Class<?>, Long> known) {
     if (isShared(type)) {
       return new Shape(0, new Link[0], false);
+    } else if (type == FixedList.class) {
+      return new Shape(ObjectSizes.instance(type), new Link[0], true); // As the JDK's lists.
     }
     long bytes = ObjectSizes.instance(type);
     List<Link> links = new ArrayList<>();

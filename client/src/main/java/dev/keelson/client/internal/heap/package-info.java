@@ -1,4 +1,4 @@
-/** Tells how much of the heap a value takes. */
+/** Tells how much of the heap a value takes, and keeps that small. */
 @NullMarked
 package dev.keelson.client.internal.heap;
 

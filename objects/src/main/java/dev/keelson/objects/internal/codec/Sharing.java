@@ -1,5 +1,6 @@
 package dev.keelson.objects.internal.codec;
 
+import dev.keelson.client.internal.heap.FixedList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Sharing {
   private static final List<String> IMMUTABLE_CLASSES =
       List.of(
+          FixedList.class.getName(),
           "java.util.ImmutableCollections$",
           "java.util.Collections$Unmodifiable",
           "java.util.Collections$Empty",
