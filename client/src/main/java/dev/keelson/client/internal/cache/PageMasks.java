@@ -43,6 +43,11 @@ public final class PageMasks {
     return (maskOf(Ids.page(id)) & Ids.bit(id)) != 0;
   }
 
+  /** The page's index, or -1 if it has none. */
+  public int find(long page) {
+    return cells[cellOf(page)] - 1;
+  }
+
   /** The page's index, which it gets now if it has none. */
   public int indexOf(long page) {
     int cell = cellOf(page);
@@ -71,7 +76,7 @@ public final class PageMasks {
 
   /** Tells whether the object was in the set. */
   public boolean remove(long id) {
-    int index = cells[cellOf(Ids.page(id))] - 1;
+    int index = find(Ids.page(id));
     if (index < 0 || (masks[index] & Ids.bit(id)) == 0) {
       return false;
     }

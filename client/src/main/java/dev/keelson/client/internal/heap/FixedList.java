@@ -9,9 +9,9 @@ import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The list in a decoded value. It cannot be changed and, unlike {@link List#of}, holds
- * and finds nulls. A walk through cached values mostly waits for memory, and an unmodifiable view
- * would put one more object before the elements.
+ * The list in a decoded value. It cannot be changed and, unlike {@link List#of}, holds and finds
+ * nulls. A walk through cached values mostly waits for memory, and an unmodifiable view would put
+ * one more object before the elements.
  */
 public final class FixedList extends AbstractList<@Nullable Object>
     implements RandomAccess, Serializable {

@@ -6,10 +6,7 @@ import dev.keelson.client.internal.cache.ValueFormat;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,13 +21,11 @@ public final class WriteSet {
   /** The value of a deletion. */
   static final byte[] NO_VALUE = {};
 
-  /** In the order of writing, which is often that of the ids and then needs no sorting. */
-  private final Map<Long, Write> byId = new LinkedHashMap<>();
+  private final WritesByPage byId = new WritesByPage();
 
   /** Buckets whose values in {@link #byId} are out of date until somebody asks for them. */
   private final Map<Long, RootBucket> buckets = new HashMap<>();
 
-  private final PageMasks ids = new PageMasks();
   private final PageMasks created = new PageMasks();
   private final PageMasks overwritten = new PageMasks();
   private long bytes;
@@ -48,7 +43,7 @@ public final class WriteSet {
   }
 
   boolean isEmpty() {
-    return byId.isEmpty();
+    return byId.size() == 0;
   }
 
   /** Whether the commit is certain not to count as bulk, with what each write adds to its value. */
@@ -57,7 +52,7 @@ public final class WriteSet {
   }
 
   public PageMasks ids() {
-    return ids;
+    return byId.ids();
   }
 
   /** The objects that did not exist before. Their writer adds them. */
@@ -71,9 +66,6 @@ public final class WriteSet {
   }
 
   public @Nullable Write get(long id) {
-    if (byId.isEmpty() || !ids.contains(id)) {
-      return null;
-    }
     encode(id);
     return byId.get(id);
   }
@@ -89,32 +81,32 @@ public final class WriteSet {
     encode(id);
     count(id, value.length);
     Write write = new Write(id, kind, value);
-    byId.put(id, write);
+    byId.put(write);
     return write;
   }
 
   /** The bucket that was last given for this id, unless it has been read or replaced since. */
   @Nullable RootBucket roots(long id) {
-    return buckets.get(id);
+    return buckets.isEmpty() ? null : buckets.get(id);
   }
 
   /** Like {@link #put}, for a bucket that the caller then brings to this length. */
   void putRoots(long id, RootBucket bucket, int length) {
     count(id, length);
-    byId.put(id, new Write(id, Write.Kind.PUT, new byte[0]));
+    byId.put(new Write(id, Write.Kind.PUT, new byte[0]));
     buckets.put(id, bucket);
   }
 
   private void encode(long id) {
-    if (!buckets.isEmpty() && buckets.get(id) instanceof RootBucket bucket) {
-      byId.put(id, new Write(id, Write.Kind.PUT, bucket.encode()));
+    if (roots(id) instanceof RootBucket bucket) {
+      byId.put(new Write(id, Write.Kind.PUT, bucket.encode()));
       buckets.remove(id); // Last, so that a read which overflows the stack here loses nothing.
     }
   }
 
   private void count(long id, int length) {
     checkSize(length);
-    Write replaced = ids.contains(id) ? byId.get(id) : null;
+    Write replaced = byId.get(id);
     long total = bytes + length;
     if (replaced != null) {
       total -= roots(id) instanceof RootBucket bucket ? bucket.length() : replaced.value().length;
@@ -124,15 +116,12 @@ public final class WriteSet {
     } else if (replaced == null && byId.size() == Limits.TRANSACTION_WRITES) {
       throw tooMuch(Limits.TRANSACTION_WRITES + " objects");
     }
-    ids.add(id);
     bytes = total;
   }
 
   public List<Write> inOrder() {
     List.copyOf(buckets.keySet()).forEach(this::encode);
-    List<Write> writes = new ArrayList<>(byId.values());
-    writes.sort(Comparator.comparingLong(Write::id));
-    return writes;
+    return byId.inOrder();
   }
 
   private static LimitExceededException tooMuch(String limit) {
@@ -143,9 +132,9 @@ public final class WriteSet {
   /** See {@link dev.keelson.protocol.Request.Commit#wholes}. */
   long[] wholes(ValueFormat format) {
     Set<Long> roots = new TreeSet<>();
-    for (Write write : byId.values()) {
+    for (Write write : byId.inOrder()) {
       long root = format.lockedWith(write.value());
-      if (Ids.isValid(root) && !byId.containsKey(root)) {
+      if (Ids.isValid(root) && byId.get(root) == null) {
         roots.add(root);
       }
     }
