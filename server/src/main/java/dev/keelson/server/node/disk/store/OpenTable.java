@@ -21,6 +21,7 @@ final class OpenTable {
 
   private final FileChannel file;
   private final long bytes;
+  private final Runnable onClosed;
 
   /** By stretch, when it was last seen in the page cache. A race costs only another look. */
   private final long[] seenNanos;
@@ -33,9 +34,10 @@ final class OpenTable {
   private volatile MemorySegment mapped = MemorySegment.NULL;
 
   /** The caller is the first user. */
-  OpenTable(FileChannel file, long bytes) {
+  OpenTable(FileChannel file, long bytes, Runnable onClosed) {
     this.file = file;
     this.bytes = bytes;
+    this.onClosed = onClosed;
     seenNanos = new long[(int) (bytes / STRETCH_BYTES) + 1];
     Arrays.fill(seenNanos, System.nanoTime() - 2 * RESIDENT_NANOS);
   }
@@ -88,6 +90,8 @@ final class OpenTable {
       file.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      onClosed.run();
     }
   }
 }

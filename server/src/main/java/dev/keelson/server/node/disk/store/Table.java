@@ -15,6 +15,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ public final class Table implements Closeable {
 
   /** Where the blocks begin that are known to be damaged. */
   private final Set<Long> damagedBlocks = ConcurrentHashMap.newKeySet();
+
+  /** How many of its {@link OpenTable}s have a user. */
+  private final AtomicInteger openings = new AtomicInteger();
 
   private volatile boolean closed;
 
@@ -163,6 +167,13 @@ public final class Table implements Closeable {
     handle.clear();
   }
 
+  /** Waits until a closed table is mapped no more. A read past the end of a mapped file faults. */
+  void awaitLastRead() throws InterruptedException {
+    while (openings.get() > 0) {
+      Thread.sleep(1);
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -198,7 +209,8 @@ public final class Table implements Closeable {
     if (retainIfOpen() instanceof OpenTable kept) {
       return kept;
     }
-    OpenTable open = new OpenTable(reads.open(path), bytes);
+    OpenTable open = new OpenTable(reads.open(path), bytes, openings::decrementAndGet);
+    openings.incrementAndGet();
     var _ = open.tryRetain();
     handle.put(open, 1);
     return open;

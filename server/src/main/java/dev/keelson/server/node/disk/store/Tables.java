@@ -124,10 +124,11 @@ final class Tables implements Closeable {
    * shares it. The history seldom reads it, so its pages go to the next tables. Otherwise those
    * would push out pages that are read, or take memory that a virtual machine has yet to touch.
    */
-  void retire(Table table) throws IOException {
+  void retire(Table table) throws IOException, InterruptedException {
     known.remove(table.number());
     bySize.remove(table);
     table.close();
+    table.awaitLastRead();
     Spare file = new Spare(pathOf(table.number()), table.bytes());
     boolean isShared = Trash.isShared(file.path());
     if (isShared) {

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,32 @@ class StoreRacesTest {
 
       assertThat(manifest.runsToRead(EXTENT, catalog.present(), _ -> true)).isEmpty();
       assertThat(tables.all()).extracting(Table::number).doesNotContain(archive.table());
+    }
+  }
+
+  @Test
+  void aRetiredTableKeepsItsFileUntilItsLastReaderHasLeftTheMapping() throws Exception {
+    Path other = Files.createDirectory(folder.resolve("other"));
+    try (Tables tables = new Tables(other, LIMITS.openTables(), new DiskReads())) {
+      Path file = Files.write(tables.pathOf(1), new byte[100]);
+      Table table = tables.get(1);
+      table.read(0, new byte[1], 1);
+      OpenTable reading = Objects.requireNonNull(table.retainIfOpen());
+      FutureTask<Path> reuse =
+          new FutureTask<>(
+              () -> {
+                tables.retire(table);
+                return tables.prepare(2);
+              });
+      Thread merging = Thread.ofPlatform().start(reuse);
+      while (merging.isAlive() && merging.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      assertThat(file).exists();
+
+      reading.release();
+
+      assertThat(reuse.get()).hasSize(100);
     }
   }
 
