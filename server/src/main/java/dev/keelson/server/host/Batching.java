@@ -1,5 +1,7 @@
 package dev.keelson.server.host;
 
+import java.util.function.LongSupplier;
+
 /**
  * The one rule by which a thread lets work gather. A wake-up, a send or an fsync costs about the
  * same however much it carries, and as much as several transactions.
@@ -8,12 +10,14 @@ package dev.keelson.server.host;
  * takes all that has gathered. The interval is what would keep the thread two fifths busy, within
  * bounds, so it grows just when CPU is worth more than latency. An fsync costs about three
  * wake-ups, so the log's interval is three times as long. A read crosses four or five batches, and
- * an update only one or two fsyncs, so the log's may grow much further.
+ * an update only one or two fsyncs, so the log's may grow much further. Where hardly anybody reads,
+ * a batch's bounds are twice as long.
  */
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
   private static final long MAX_BATCH_MICROS = 550;
   private static final long MAX_SYNC_MICROS = 3000;
+  private static final int STRETCH_FOR_UPDATES = 2;
   private static final double BUSY_SHARE = 0.4;
   private static final int INTERVALS_PER_SYNC = 3;
 
@@ -24,7 +28,7 @@ public final class Batching {
   /** Spaces out one kind of batch. */
   public final class Pace {
     private final int intervals;
-    private final long maxMicros;
+    private final LongSupplier maxMicros;
     private final int saved;
 
     /** When the last batch began, less the time that idleness has saved up. */
@@ -32,7 +36,7 @@ public final class Batching {
 
     private boolean isForced;
 
-    private Pace(int intervals, long maxMicros, int saved) {
+    private Pace(int intervals, LongSupplier maxMicros, int saved) {
       this.maxMicros = maxMicros;
       this.intervals = intervals;
       this.saved = saved;
@@ -66,13 +70,15 @@ public final class Batching {
 
     /** How far apart the batches of a busy thread are at present. */
     public long intervalMicros() {
-      long micros = Math.max((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS);
-      return Math.min(intervals * micros, maxMicros);
+      long micros = Math.max((long) (workMicros / BUSY_SHARE), stretch * MIN_INTERVAL_MICROS);
+      return Math.min(intervals * micros, maxMicros.getAsLong());
     }
   }
 
-  private final Pace batches = new Pace(1, MAX_BATCH_MICROS, SAVED_BATCHES);
-  private final Pace syncs = new Pace(INTERVALS_PER_SYNC, MAX_SYNC_MICROS, SAVED_SYNCS);
+  private volatile int stretch = 1;
+
+  private final Pace batches = new Pace(1, () -> stretch * MAX_BATCH_MICROS, SAVED_BATCHES);
+  private final Pace syncs = new Pace(INTERVALS_PER_SYNC, () -> MAX_SYNC_MICROS, SAVED_SYNCS);
 
   /** A moving average of what a batch takes. */
   private double workMicros;
@@ -85,6 +91,11 @@ public final class Batching {
   /** The pace of handing what was appended to the log's writer. */
   public Pace syncs() {
     return syncs;
+  }
+
+  /** Learns whether the node's work is almost all updates. Any thread may call it. */
+  public void setForUpdates(boolean isForUpdates) {
+    stretch = isForUpdates ? STRETCH_FOR_UPDATES : 1;
   }
 
   /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */

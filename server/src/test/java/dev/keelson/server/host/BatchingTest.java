@@ -23,6 +23,17 @@ class BatchingTest {
   }
 
   @Test
+  void batchesOfUpdatesGatherForTwiceAsLongAndTheLogKeepsItsBound() {
+    batching.setForUpdates(true);
+    assertThat(steadyInterval(batching.batches(), 20)).isEqualTo(800);
+    assertThat(steadyInterval(batching.batches(), 500)).isEqualTo(1100);
+    assertThat(steadyInterval(batching.syncs(), 500)).isEqualTo(3000);
+
+    batching.setForUpdates(false);
+    assertThat(steadyInterval(batching.batches(), 500)).isEqualTo(550);
+  }
+
+  @Test
   void logIsWrittenLessOftenAndItsIntervalGrowsFurther() {
     assertThat(steadyInterval(batching.syncs(), 20)).isEqualTo(1200);
     assertThat(steadyInterval(batching.syncs(), 500)).isEqualTo(3000);

@@ -52,6 +52,9 @@ public final class AgentRunner {
     }
   }
 
+  /** Of the whole node. */
+  public final CallMix calls;
+
   final Kind kind;
 
   private final Clock clock;
@@ -73,9 +76,10 @@ public final class AgentRunner {
   private long dueNanos = System.nanoTime();
   private long recurringDueMicros;
 
-  AgentRunner(Kind kind, Clock clock, Loop loop) {
+  AgentRunner(Kind kind, Clock clock, CallMix calls, Loop loop) {
     this.kind = kind;
     this.clock = clock;
+    this.calls = calls;
     this.loop = loop;
     owner = loop.thread;
   }

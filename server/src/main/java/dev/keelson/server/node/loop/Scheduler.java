@@ -98,6 +98,7 @@ public final class Scheduler {
   private record Movable(AgentRunner runner, Metered own) {}
 
   private final Clock clock = new Clock();
+  private final CallMix calls = new CallMix();
   private final IoHandlerFactory handlers;
   private final Threading threading;
   private final Consumer<Throwable> halt;
@@ -138,7 +139,7 @@ public final class Scheduler {
     this.threading = threading;
     this.halt = halt;
     main = new Metered(new Loop(mainThread, clock, handlers));
-    core = new AgentRunner(AgentRunner.Kind.CORE, clock, main.loop);
+    core = new AgentRunner(AgentRunner.Kind.CORE, clock, calls, main.loop);
     main.loop.add(core);
     sequencer = addMovable(AgentRunner.Kind.SEQUENCER, "keelson-sequencer");
     int cores = Runtime.getRuntime().availableProcessors();
@@ -182,6 +183,7 @@ public final class Scheduler {
       long now = clock.nowMicros();
       if (now - sampledMicros >= SAMPLE_MICROS) {
         sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
+        sampleCalls(now - sampledMicros);
         boolean ordersMany = leading.getAsBoolean() && hasManyCommits();
         balance(now - sampledMicros, ordersMany, coresAreIdleAt.test(now));
         sampledMicros = now;
@@ -247,7 +249,7 @@ public final class Scheduler {
     int index = movables.size();
     Thread thread =
         Background.rootThread(name, halt).daemon().unstarted(() -> serve(movables.get(index)));
-    AgentRunner runner = new AgentRunner(kind, clock, main.loop);
+    AgentRunner runner = new AgentRunner(kind, clock, calls, main.loop);
     main.loop.add(runner);
     movables.add(new Movable(runner, new Metered(new Loop(thread, clock, handlers))));
     return runner;
@@ -275,6 +277,13 @@ public final class Scheduler {
     sampledCommitNumber = commitNumber;
     commitsASecond +=
         (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
+  }
+
+  private void sampleCalls(long micros) {
+    calls.sample(micros);
+    boolean isForUpdates = calls.isAlmostAllUpdates();
+    main.loop.batching.setForUpdates(isForUpdates);
+    movables.forEach(movable -> movable.own.loop.batching.setForUpdates(isForUpdates));
   }
 
   private void balance(long micros, boolean ordersMany, boolean coresAreIdle) {

@@ -282,6 +282,7 @@ final class ClientConnection extends Connection implements ClientLink {
 
   private void passOn(Call call) {
     intake.holdUntilAnswered(call.id());
+    traffic.runner.calls.onCall(call.request());
     tell(listener -> listener.onCall(call));
   }
 

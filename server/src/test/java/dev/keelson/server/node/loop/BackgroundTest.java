@@ -53,7 +53,7 @@ class BackgroundTest {
   private void runUntilHalted(Way way, Runnable task) {
     Clock clock = new Clock();
     Loop loop = new Loop(Thread.currentThread(), clock, NioIoHandler.newFactory());
-    AgentRunner runner = new AgentRunner(AgentRunner.Kind.CORE, clock, loop);
+    AgentRunner runner = new AgentRunner(AgentRunner.Kind.CORE, clock, new CallMix(), loop);
     loop.add(runner);
     runner.start(() -> clock.nowMicros() + 1000);
     way.accept(runner, task);

@@ -41,7 +41,8 @@ class MovingSocketsTest {
   private final Clock clock = new Clock();
   private final Spinning first = new Spinning("first");
   private final Spinning second = new Spinning("second");
-  private final AgentRunner agent = new AgentRunner(AgentRunner.Kind.GATEWAY, clock, first.loop);
+  private final AgentRunner agent =
+      new AgentRunner(AgentRunner.Kind.GATEWAY, clock, new CallMix(), first.loop);
   private final Socket peer = new Socket();
   private Channel channel;
 
