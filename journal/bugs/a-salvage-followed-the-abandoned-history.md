@@ -11,7 +11,7 @@
 **The same mistake the other way round.** If the abandoned history has the higher term, no checkpoint shows the fork, and the new commits look like a deposed leader's. But a leader logs commits only once its election is committed.
 So a log that has commits of a term also contradicts one that knows nothing of that term.
 
-**What it costs.** The operator must choose the folders of one history. A leader that was deposed before its first batch was committed, and never came back, is taken for a fork if the other log has checkpointed since. Its folder must then be left out.
+**What it costs.** The operator must choose the folders of one history. At first [a deposed leader was taken for a fork](a-salvage-takes-a-deposed-leader-for-a-fork.md).
 
 **What failed.** Six tests of hand-written disks, which all had one log index whatever their checkpoint. Their indexes now follow the checkpoint, and no assertion changed.
 

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import org.junit.jupiter.api.Test;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.LogEntry;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
@@ -157,6 +161,50 @@ class SalvageTest {
 
     Salvage.Remains damaged = withDamage(Wreck.of(scene.cluster, late), objects.keySet());
     assertThat(check(List.of(Wreck.of(scene.cluster, early), damaged))).isEqualTo(newest);
+  }
+
+  @Test
+  void aLeaderThatCommittedOnlyItsElectionIsNoForkAfterACheckpoint() throws Exception {
+    Random random = new Random(1);
+    Scene scene = new Scene(cluster -> cluster.found(5, 1, 5));
+    List<Machine> others = scene.followers();
+    others.forEach(node -> users.add(scene.connect(node)));
+    work(scene, others.getFirst(), random, 20);
+    long id = Collections.max(objects.keySet());
+    long term = scene.leader().status().term();
+    int[] deposed = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (!(message instanceof PeerMessage.Append append) || append.term() == term) {
+              return true;
+            }
+            deposed[0] = deposed[0] == 0 ? from : deposed[0];
+            return from != deposed[0]
+                || append.entries().stream()
+                    .noneMatch(one -> one.term() > term && one.body() instanceof LogEntry.Data);
+          }
+        });
+    scene.leader().crash();
+    scene.await("an election", () -> deposed[0] != 0);
+    Machine lost = scene.cluster.machine(deposed[0]);
+    var _ = users.get(others.indexOf(lost)).startIncrement(id);
+    scene.world.run(300 * MILLIS);
+    lost.crash();
+    users.forEach(user -> user.workstation.crash());
+    assertThat(new Salvage(List.of(Wreck.of(scene.cluster, lost)), false).newestLogged())
+        .isEqualTo(newest + 1);
+
+    users.clear();
+    Machine survivor = scene.cluster.running().getFirst();
+    work(scene, survivor, random, 20);
+    scene.world.run(10 * SECONDS);
+    survivor.crash();
+
+    assertThat(salvage(scene, lost, survivor)).isEqualTo(newest);
+    var wrecks = Stream.of(lost, survivor).map(one -> Wreck.of(scene.cluster, one)).toList();
+    assertThat(new Salvage(wrecks, false).mayHaveForked()).isFalse();
   }
 
   /** No snapshot of its store can read these objects. */

@@ -121,6 +121,7 @@ public final class Salvage {
   private final Map<StageId, Staged> staged = new HashMap<>();
   private final List<List<Span>> spans = new ArrayList<>();
   private final long commitNumber;
+  private final boolean mayHaveForked;
 
   /** The same. If it may be mixed, it goes up to the last commit, whatever shards lack of that. */
   public Salvage(List<Remains> disks, boolean mayBeMixed) throws Impossible {
@@ -128,7 +129,9 @@ public final class Salvage {
     for (Remains one : disks) {
       Optional.ofNullable(Survivor.read(one.disk, one.history)).ifPresent(survivors::add);
     }
-    history = chooseHistory(survivors);
+    Survivor newest = chooseHistory(survivors);
+    history = newest.logged;
+    mayHaveForked = survivors.stream().anyMatch(one -> one.mayHaveForkedFrom(newest));
     history.topology().shards().forEach(_ -> stageKeys.add(new TreeMap<>()));
     survivors.forEach(this::pool);
     for (int shard = 0; shard < stageKeys.size(); shard++) {
@@ -149,6 +152,14 @@ public final class Salvage {
   /** Whether some shards lack writes that were committed up to {@link #commitNumber}. */
   public boolean isMixed() {
     return !shardsLacking(commitNumber).isEmpty();
+  }
+
+  /**
+   * Whether it leaves out the commits of a leader that may have been deposed, or vouched for. Only
+   * a checkpoint in an earlier format, or hundreds of elections later, cannot tell.
+   */
+  public boolean mayHaveForked() {
+    return mayHaveForked;
   }
 
   /** The last number in any log that was read. Nodes that are lost may have gone further. */
@@ -357,7 +368,7 @@ public final class Salvage {
   }
 
   /** The most advanced log has all that was committed, unless the database went back in time. */
-  private static Ledger chooseHistory(List<Survivor> survivors) throws Impossible {
+  private static Survivor chooseHistory(List<Survivor> survivors) throws Impossible {
     if (survivors.isEmpty()) {
       throw new Impossible("None of these nodes ever received the database");
     } else if (survivors.stream().map(one -> one.logged.identity()).distinct().count() > 1) {
@@ -373,7 +384,7 @@ public final class Salvage {
           "These folders hold histories that contradict each other, as those from before and after"
               + " a `vouch` or a take-over do. Give only the folders of one history");
     }
-    return newest.logged;
+    return newest;
   }
 
   private void pool(Survivor survivor) {

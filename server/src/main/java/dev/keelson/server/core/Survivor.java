@@ -1,5 +1,8 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.ledger.Elections;
+import java.util.LinkedHashSet;
+import java.util.stream.Stream;
 import dev.keelson.server.history.HistoryImage;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.host.HistoryStore;
@@ -19,11 +22,8 @@ import dev.keelson.server.wire.StageAssembler;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +49,14 @@ final class Survivor {
   /** The encoded batches that follow {@link #committed}. */
   final List<byte[]> tail = new ArrayList<>();
 
-  /** By the epoch with which they began, the terms after {@link #committed} that have commits. */
-  private final Map<Long, Long> busyTerms = new HashMap<>();
+  /** A term after {@link #committed}, its first epoch, and the state that it began with. */
+  private record Reign(long term, long epoch, long epochBefore, long commitBefore) {}
 
-  /** The terms after {@link #committed} of which it has only the election. */
-  private final Set<Long> idleTerms = new HashSet<>();
+  /** Those that have commits. */
+  private final Set<Reign> busyTerms = new LinkedHashSet<>();
 
-  private @Nullable Long epochOfTerm;
+  private final Elections elections;
+  private @Nullable Reign reign;
 
   final long lastTerm;
   final long lastIndex;
@@ -118,11 +119,14 @@ final class Survivor {
     for (Feed.Unsettled unsettled : image.unsettled()) {
       unsettled.decisions().forEach(this::note);
     }
-    tail.forEach(entry -> idleTerms.add(entry.term()));
+    elections = new Elections(image.terms());
+    if (image.terms().isEmpty()) {
+      elections.add(base.term(), true);
+    }
     for (LogEntry entry : tail) {
+      elections.add(entry.term(), entry.body() instanceof LogEntry.Data);
       if (entry.body() instanceof LogEntry.Data data) {
         this.tail.add(data.bytes());
-        idleTerms.remove(entry.term());
         apply(Batch.CODEC.decode(data.bytes()), entry.term());
       }
     }
@@ -133,13 +137,14 @@ final class Survivor {
     Iterator<Decision> inBatch = Decision.allIn(batch, logged.commitNumber()).iterator();
     for (Command command : batch.commands()) {
       if (command instanceof Command.Epoch(long epoch) && epoch != logged.epoch() + 1) {
-        epochOfTerm = epoch; // Those within a term count up.
+        // Those within a term count up.
+        reign = new Reign(term, epoch, logged.epoch(), logged.commitNumber());
       }
       logged.apply(command);
       if (command instanceof Command.Commit) {
         note(inBatch.next());
-        if (epochOfTerm != null) {
-          busyTerms.put(epochOfTerm, term);
+        if (reign != null) {
+          busyTerms.add(reign);
         }
       }
     }
@@ -163,10 +168,23 @@ final class Survivor {
    */
   boolean agreesWith(Survivor newest) {
     return newest.logged.descendsFrom(committed.epoch(), committed.commitNumber())
-        && busyTerms.entrySet().stream()
-            .allMatch(
-                term ->
-                    newest.logged.descendsFrom(term.getKey(), 0)
-                        || newest.idleTerms.contains(term.getValue()));
+        && termsMissingIn(newest).allMatch(newest::mayHaveElected);
+  }
+
+  /** Whether it has commits that the other lacks, of a leader that the other has forgotten. */
+  boolean mayHaveForkedFrom(Survivor newest) {
+    return termsMissingIn(newest)
+        .anyMatch(missing -> newest.elections.find(missing.term) == Elections.Finding.UNKNOWN);
+  }
+
+  private Stream<Reign> termsMissingIn(Survivor newest) {
+    return busyTerms.stream().filter(busy -> !newest.logged.descendsFrom(busy.epoch, 0));
+  }
+
+  /** A leader whose election is in this history began from the last commit of an epoch. */
+  private boolean mayHaveElected(Reign other) {
+    return elections.find(other.term) != Elections.Finding.NOT_IDLE
+        && logged.descendsFrom(other.epochBefore, other.commitBefore)
+        && !logged.descendsFrom(other.epochBefore, other.commitBefore + 1);
   }
 }

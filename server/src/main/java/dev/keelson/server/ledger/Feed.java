@@ -31,7 +31,12 @@ public final class Feed extends LedgerView implements StateMachine {
   public record Image(
       Ledger.Image ledger,
       List<Unsettled> unsettled,
-      @Since(FormatVersion.V0_4) long voterChanges) {}
+      @Since(FormatVersion.V0_4) long voterChanges,
+      @Since(value = FormatVersion.V0_8, droppable = true) List<Elections.Term> terms) {
+    public Image(Ledger.Image ledger, List<Unsettled> unsettled, long voterChanges) {
+      this(ledger, unsettled, voterChanges, List.of());
+    }
+  }
 
   /** An encoded batch with the commit numbers after one and up to another, on these shards. */
   public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {
@@ -54,6 +59,7 @@ public final class Feed extends LedgerView implements StateMachine {
   private final Output scratch = new Output();
   private List<Unsettled> unsettled = new ArrayList<>();
   private long voterChanges;
+  private Elections elections = new Elections(List.of());
 
   public Feed(Tuning tuning) {
     rememberedChanges = Math.min(MAX_REMEMBERED_CHANGES, tuning.rememberedChanges());
@@ -190,6 +196,11 @@ public final class Feed extends LedgerView implements StateMachine {
   }
 
   @Override
+  public void applyTerm(long term, boolean isData) {
+    elections.add(term, isData);
+  }
+
+  @Override
   public long epoch() {
     return ledger().epoch();
   }
@@ -206,7 +217,7 @@ public final class Feed extends LedgerView implements StateMachine {
 
   @Override
   public Supplier<byte[]> capture() {
-    Image image = new Image(ledger().image(), List.copyOf(unsettled), voterChanges);
+    Image image = new Image(ledger().image(), List.copyOf(unsettled), voterChanges, elections.image());
     return () -> CODEC.encode(image);
   }
 
@@ -217,6 +228,7 @@ public final class Feed extends LedgerView implements StateMachine {
     CoreContext.check(mayLeadTo(ledger(), later), Raft.DIVERGED);
     unsettled = new ArrayList<>(image.unsettled);
     voterChanges = image.voterChanges;
+    elections = new Elections(image.terms);
     skipTo(later);
   }
 

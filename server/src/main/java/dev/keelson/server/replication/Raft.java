@@ -631,6 +631,7 @@ public final class Raft {
     for (long weight = 0; hasWorkDue() && weight < APPLY_WEIGHT; ) {
       LogEntry entry = log.entry(++appliedIndex);
       weight += entry.weight();
+      machine.applyTerm(entry.term(), entry.body() instanceof LogEntry.Data);
       if (entry.body() instanceof LogEntry.Data data) {
         entry = new LogEntry(entry.term(), new LogEntry.Data(machine.apply(data.bytes())));
         dataTerm = entry.term();

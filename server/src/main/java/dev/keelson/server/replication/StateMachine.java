@@ -28,6 +28,9 @@ public interface StateMachine {
 
   long voterChanges();
 
+  /** Is told the term of every committed entry, also of one without data. */
+  default void applyTerm(long term, boolean isData) {}
+
   /** Names this stretch of the history. Each leader's first data begins a new one. */
   long epoch();
 

@@ -3,6 +3,7 @@ package dev.keelson.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.server.ledger.Elections.Term;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.TxId;
@@ -34,7 +35,6 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks written by hand. Commit n sets one object on each of two shards to n. */
 class SalvageTest {
@@ -111,13 +111,31 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A checkpoint forgets the terms of which only the election was committed",
-      withExceptions = Salvage.Impossible.class)
   void leavesOutThatTermAfterACheckpointToo() throws Exception {
     Disk deposed = new Disk(0, 2).logs(3).electsLeader().logs(40);
     Disk next = new Disk(1, 3).checkpointedInTerm(4);
     assertThat(contents(salvage(deposed, next))).isEqualTo(Map.of(id(0), 3, id(1), 3));
+    assertThat(salvage(deposed, next).mayHaveForked()).as("it remembers no terms").isTrue();
+
+    next.terms = List.of(new Term(2, false), new Term(3, true), new Term(4, true));
+    assertThat(contents(salvage(deposed, next))).isEqualTo(Map.of(id(0), 3, id(1), 3));
+    assertThat(salvage(deposed, next).mayHaveForked()).isFalse();
+  }
+
+  @Test
+  void aCheckpointThatHasNotSeenTheElectionContradictsItsCommits() {
+    Disk vouchedFor = new Disk(0, 2).logs(3).electsLeader().logs(40);
+    Disk abandoned = new Disk(1, 3).checkpointedInTerm(4);
+    abandoned.terms = List.of(new Term(2, false), new Term(4, true));
+    assertThatThrownBy(() -> salvage(vouchedFor, abandoned))
+        .hasMessageContaining("contradict each other");
+  }
+
+  @Test
+  void soDoesOneThatRemembersNoTermsAndHasCommitsThatTheLeaderLacked() {
+    Disk vouchedFor = new Disk(0, 2).electsLeader().logs(30, 40);
+    assertThatThrownBy(() -> salvage(vouchedFor, new Disk(1, 3).checkpointedInTerm(4)))
+        .hasMessageContaining("contradict each other");
   }
 
   @Test
@@ -268,6 +286,7 @@ class SalvageTest {
     private long index;
     private long term = 2;
     private long checkpointTerm = term;
+    private List<Term> terms = List.of();
 
     Disk(int shard, int checkpoint) {
       this.shard = shard;
@@ -333,7 +352,7 @@ class SalvageTest {
             new Command.Commit(new TxId(1, 0, number), number, 0, new long[] {id(0)}, new long[0]));
       }
       ledger.apply(new Command.Settle(new long[] {checkpoint, checkpoint}, new long[2]));
-      byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0));
+      byte[] feed = Feed.CODEC.encode(new Feed.Image(ledger.image(), List.of(), 0, terms));
       NodeImage image =
           new NodeImage(
               new LogSnapshot(10L + checkpoint + checkpointTerm - 2, checkpointTerm, VOTERS, feed),

@@ -25,7 +25,8 @@ import picocli.CommandLine.Parameters;
     footer =
         """
 
-        It exits with 3 if the backup lacks damaged objects or a baseline, or is mixed.
+        It exits with 3 if the backup lacks damaged objects or a baseline, is mixed, or may
+        have followed the wrong history.
 
         The folders may be mounted read-only. Damaged objects are read from another folder or
         from the history, but only as of the same commit. A damaged log is read up to the
@@ -79,7 +80,8 @@ public final class SalvageCommand extends Subcommand {
       List<Reply.Baselines.Entry> leftOut =
           salvage.baselines().stream().filter(kept -> !stages.contains(kept.commit())).toList();
       report(salvage, contents, finds, leftOut);
-      return finds.lostIds == 0 && leftOut.isEmpty() && !salvage.isMixed() ? 0 : INCOMPLETE;
+      boolean isWhole = finds.lostIds == 0 && leftOut.isEmpty() && !salvage.isMixed();
+      return isWhole && !salvage.mayHaveForked() ? 0 : INCOMPLETE;
     } catch (Salvage.NoCommonCommit e) {
       throw new CommandException(
           e.getMessage()
@@ -164,6 +166,13 @@ public final class SalvageCommand extends Subcommand {
           .printf(
               "Commits %d to %d are LOST. %s%n",
               salvage.commitNumber() + 1, salvage.newestLogged(), salvage.shortfall());
+    }
+    if (salvage.mayHaveForked()) {
+      out()
+          .println(
+              "One folder has commits that the others lack, and they are left out. They were never"
+                  + " acknowledged, unless that node ran apart from the others after a `vouch` or a"
+                  + " rollback. If so, salvage only the folders that ran with it.");
     }
     out().println("Nodes that are missing here may have acknowledged later commits.");
     out()
