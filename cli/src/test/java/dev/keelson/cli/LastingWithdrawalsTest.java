@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No restore or take-over gives a group a right, or lets a name in, unasked. */
 class LastingWithdrawalsTest extends RestoreFixture {
@@ -146,41 +145,123 @@ class LastingWithdrawalsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the withdrawal is passed on to a rehearsal",
-      withExceptions = RightIsMissing.class)
   void standbyHasARightThatWasGrantedAgain() throws IOException {
-    Cluster standby = successor(live, addresses(1));
-    keelson("restore", backup(live), standby.at()).succeeds();
+    Cluster standby = standby();
     grant(live, "yard", "none").succeeds();
     grant(live, "yard", "write").succeeds();
 
     keelson("promote", standby.at()).succeeds();
 
-    requireYardsRight(standby);
+    assertThat(rightsIn(standby)).contains("yard: write");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A note does not say when it was made",
-      withExceptions = RightIsMissing.class)
+  void itHasThatRightOnceTheOriginalIsLostAndNoneBeyondItsBackup() throws IOException {
+    grant(live, "dock", "read").succeeds();
+    Cluster standby = standby();
+    for (String group : List.of("yard", "dock")) {
+      grant(live, group, "none").succeeds();
+      grant(live, group, "write").succeeds();
+    }
+    live.stop();
+
+    keelson("promote", GONE, standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).contains("dock: read, yard: write");
+  }
+
+  @Test
+  void promotionLearnsOfAGrantThatNeitherTheStandbyNorTheFolderSaw() throws IOException {
+    Cluster standby = standby();
+    grant(live, "yard", "none").succeeds();
+    grantWithoutTheFolder(live, "yard");
+
+    keelson("promote", standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).contains("yard: write");
+  }
+
+  @Test
+  void secondWithdrawalThatTheStandbyMissedStillReachesIt() throws IOException {
+    Cluster standby = standby();
+    grant(live, "yard", "none").succeeds();
+    grant(live, "yard", "write").succeeds();
+    grant(live, "dock", "none").succeeds();
+    grant(standby, "dock", "write", "--rehearsal").succeeds();
+    standby.stop();
+    grant(live, "yard", "none").succeeds();
+    live.stop();
+    restart(standby);
+
+    keelson("promote", GONE, standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).doesNotContain("yard", "dock");
+  }
+
+  @Test
+  void whatWasWithdrawnInTheRehearsalAloneStaysAway() throws IOException {
+    Cluster standby = standby();
+    grant(live, "yard", "none").succeeds();
+    grant(live, "yard", "write").succeeds();
+    grant(standby, "yard", "none", "--rehearsal").succeeds();
+    grant(standby, "dock", "none", "--rehearsal").succeeds();
+
+    keelson("promote", standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).doesNotContain("yard", "dock");
+  }
+
+  @Test
   void grantWithoutTheFolderOutdatesItsNote() throws IOException {
     grant(live, "yard", "none").succeeds();
-    try (AdminClient admin = AdminClient.connect(live.options())) {
-      admin.grant("ferry", new Areas.Grant("yard", Right.WRITE));
-    }
+    grantWithoutTheFolder(live, "yard");
 
-    requireYardsRight(restored(live, backup(live)));
+    assertThat(rightsIn(restored(live, backup(live)))).contains("yard: write");
   }
 
-  private static void requireYardsRight(Cluster cluster) {
-    if (!rightsIn(cluster).contains("yard: write")) {
-      throw new RightIsMissing();
+  @Test
+  void withdrawalInARestoreOfAnEarlierBackupReachesTheGrantsOfALaterOne() throws IOException {
+    Path earlier = Files.move(backup(live), scratch.resolve("earlier"));
+    grant(live, "yard", "none").succeeds();
+    grant(live, "yard", "write").succeeds();
+    Path later = backup(live);
+    Cluster first = restored(live, earlier);
+    grant(first, "yard", "none").succeeds();
+    first.stop();
+
+    assertThat(rightsIn(restored(live, later))).contains("dock: write").doesNotContain("yard");
+  }
+
+  @Test
+  void takeOverLeavesAGrantThatCameAfterTheNote() throws IOException {
+    String address = addresses(1).getFirst();
+    keelson("add-mirror", "--no-wait", address, "--folder", live.folder().path(), live.at())
+        .succeeds();
+    try (Node _ = startMirror();
+        AdminClient admin = AdminClient.connect(live.options().withTimeout(Clusters.PATIENCE))) {
+      assertThat(admin.awaitSecondSite()).isTrue();
+      grant(live, "yard", "none").succeeds();
+      grantWithoutTheFolder(live, "yard");
+      assertThat(admin.awaitSecondSite()).isTrue();
+      live.stop();
+      Cluster second = new Cluster(live.folder(), List.of(address), List.of());
+
+      keelson("take-over", "--accept-loss", second.at()).succeeds();
+
+      assertThat(rightsIn(second)).contains("yard: write");
     }
   }
 
-  static final class RightIsMissing extends RuntimeException {
-    private static final long serialVersionUID = 1;
+  private Cluster standby() throws IOException {
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+    return standby;
+  }
+
+  private static void grantWithoutTheFolder(Cluster cluster, String group) {
+    try (AdminClient admin = AdminClient.connect(cluster.options())) {
+      admin.grant("ferry", new Areas.Grant(group, Right.WRITE));
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.protocol;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,15 +30,55 @@ public record Areas(List<Area> all) {
     WRITE
   }
 
-  public record Grant(String group, Right right) {}
+  /**
+   * A group's right.
+   *
+   * @param serial says when a live database last raised it: above the area's earlier serials, and
+   *     above the newest commit, so it rises through restores and take-overs too. 0 if unknown
+   */
+  public record Grant(
+      String group, Right right, @Since(value = FormatVersion.V0_8, droppable = true) long serial) {
+    public Grant(String group, Right right) {
+      this(group, right, 0);
+    }
+  }
 
-  /** Taking a right away leaves a group's own grant in an area at this, at most. */
-  public record Withdrawal(String area, Grant left) {}
+  /**
+   * Taking a right away leaves a group's own grant in an area at this, at most.
+   *
+   * @param throughSerial a grant with a higher serial came later, and stands
+   */
+  public record Withdrawal(String area, Grant left, long throughSerial) {
+    /** One that is made now. */
+    public Withdrawal(String area, Grant left) {
+      this(area, left, Long.MAX_VALUE);
+    }
+
+    public boolean lowers(String inArea, Grant grant) {
+      return area.equals(inArea)
+          && left.group.equals(grant.group)
+          && grant.right.compareTo(left.right) > 0
+          && grant.serial <= throughSerial;
+    }
+  }
 
   /** One of an area's shards, and the newest commit when it was opened. */
   public record Shard(int number, long openedAt) {}
 
-  public record Area(String name, List<Shard> opened, List<Grant> grants) {
+  public record Area(
+      String name,
+      List<Shard> opened,
+      List<Grant> grants,
+      @Since(value = FormatVersion.V0_8, droppable = true) long lastSerial) {
+    public Area(String name, List<Shard> opened, List<Grant> grants) {
+      this(name, opened, grants, 0);
+    }
+
+    /** No grant so far has a higher serial, and all later ones do. */
+    public long serialAt(long newestCommit) {
+      return Math.max(lastSerial, newestCommit);
+    }
+
     public List<Integer> shards() {
       return opened.stream().map(Shard::number).toList();
     }
@@ -53,15 +94,18 @@ public record Areas(List<Area> all) {
 
     /** What the group has been granted by name, whatever everyone has. */
     public Right ownRightOf(String group) {
+      return ownGrantOf(group).right;
+    }
+
+    public Grant ownGrantOf(String group) {
       return grants.stream()
           .filter(grant -> grant.group.equals(group))
-          .map(Grant::right)
           .findAny()
-          .orElse(Right.NONE);
+          .orElse(new Grant(group, Right.NONE));
     }
 
     public Area withShard(Shard shard) {
-      return new Area(name, Stream.concat(opened.stream(), Stream.of(shard)).toList(), grants);
+      return new Area(name, Stream.concat(opened.stream(), Stream.of(shard)).toList(), grants, lastSerial);
     }
 
     /** With this grant in place of the group's last. */
@@ -73,7 +117,8 @@ public record Areas(List<Area> all) {
           Stream.concat(others, Stream.of(grant))
               .filter(one -> one.right != Right.NONE)
               .sorted(Comparator.comparing(Grant::group))
-              .toList());
+              .toList(),
+          Math.max(lastSerial, grant.serial));
     }
   }
 
@@ -92,7 +137,7 @@ public record Areas(List<Area> all) {
   /** Whether a group has more than this withdrawal leaves it. */
   public boolean lack(Withdrawal withdrawal) {
     return named(withdrawal.area)
-        .filter(area -> area.ownRightOf(withdrawal.left.group).compareTo(withdrawal.left.right) > 0)
+        .filter(area -> withdrawal.lowers(area.name, area.ownGrantOf(withdrawal.left.group)))
         .isPresent();
   }
 
@@ -108,6 +153,26 @@ public record Areas(List<Area> all) {
       }
     }
     return found.stream().filter(this::lack).toList();
+  }
+
+  /**
+   * What gives a rehearsal back the rights of its backup that its original has granted anew since.
+   */
+  public List<Request.Admin.Grant> grantsAgain(Areas ofBackup, Areas ofOriginal) {
+    List<Request.Admin.Grant> found = new ArrayList<>();
+    for (Area backedUp : ofBackup.all) {
+      if (named(backedUp.name).orElse(null) instanceof Area own
+          && ofOriginal.named(backedUp.name).orElse(null) instanceof Area there) {
+        for (Grant old : backedUp.grants) {
+          Grant anew = there.ownGrantOf(old.group);
+          Right right = Collections.min(List.of(old.right, anew.right));
+          if (anew.serial > backedUp.lastSerial && right.compareTo(own.ownRightOf(old.group)) > 0) {
+            found.add(new Request.Admin.Grant(own.name, new Grant(old.group, right, anew.serial)));
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** Whether these have an area or a right that the others lack. */
@@ -128,7 +193,7 @@ public record Areas(List<Area> all) {
     return new Areas(
         all.stream()
             .filter(area -> area.rightOf(group) != Right.NONE)
-            .map(area -> new Area(area.name, area.opened, area.grantsFor(group).toList()))
+            .map(area -> new Area(area.name, area.opened, area.grantsFor(group).map(one -> new Grant(one.group, one.right)).toList()))
             .toList());
   }
 }

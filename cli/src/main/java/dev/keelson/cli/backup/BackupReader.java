@@ -101,8 +101,11 @@ public final class BackupReader implements AutoCloseable {
         && (format <= Section.FORMAT_3 ? Section.Past.UNKNOWN : frames.next())
             instanceof Section.Past past
         && (format <= Section.FORMAT_4 ? new Section.Access(Areas.NONE) : frames.next())
-            instanceof Section.Access(Areas areas)) {
-      preamble = new Preamble(first, names, origin, members, part, past, areas);
+            instanceof Section.Access(Areas areas)
+        && (format <= Section.FORMAT_5 ? Section.Serials.of(areas) : frames.next())
+            instanceof Section.Serials serials
+        && serials.fit(areas)) {
+      preamble = new Preamble(first, names, origin, members, part, past, serials.addTo(areas));
     } else {
       throw damaged("its header is incomplete");
     }

@@ -133,10 +133,16 @@ public final class BackupWriter implements AutoCloseable {
     if (format > Section.FORMAT_4) {
       write(Frame.encode(new Section.Access(first.areas())));
     }
+    if (format > Section.FORMAT_5) {
+      write(Frame.encode(Section.Serials.of(first.areas())));
+    }
   }
 
   private static int formatOf(Preamble preamble) {
-    return preamble.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT;
+    if (preamble.areas().all().stream().anyMatch(area -> area.lastSerial() > 0)) {
+      return Section.FORMAT;
+    }
+    return preamble.areas().isEmpty() ? Section.FORMAT_4 : Section.FORMAT_5;
   }
 
   private void writeFormat(int format) throws IOException {

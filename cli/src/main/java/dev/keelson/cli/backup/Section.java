@@ -1,5 +1,8 @@
 package dev.keelson.cli.backup;
 
+import java.util.ArrayList;
+import java.util.Iterator;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
@@ -16,19 +19,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
  * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
- * {@link Past}, one {@link Access}, any number of {@link Changes}, which {@link Stage} sections may
+ * {@link Past}, one {@link Access}, one {@link Serials}, any number of {@link Changes}, which {@link Stage} sections may
  * divide, and one {@link End}. Each section is its length, the CRC-32C of its bytes, and those
  * bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 5;
+  int FORMAT = 6;
 
   /**
    * Added to the format of an unfinished file that was begun at the newest commit. Only such a file
    * can stand for the present when it is finished later.
    */
   int BEGUN_AT_NEWEST = 1 << 30;
+
+  /** The format of 0.7.0, which a database whose grants have no serials still gets. */
+  int FORMAT_5 = 5;
 
   /** The format of 0.5.0 and 0.6.0, which a database without areas still gets. */
   int FORMAT_4 = 4;
@@ -42,7 +48,8 @@ public sealed interface Section {
   /** The first release's format, which has {@link Batch} sections, and no revocations or origin. */
   int RELEASED_FORMAT = 1;
 
-  Codec<Section> CODEC = Codec.of(Section.class);
+  /** What later releases add to the protocol's records needs a section of its own. */
+  Codec<Section> CODEC = Codec.of(Section.class).at(FormatVersion.V0_7);
 
   /**
    * Says which snapshot of which database follows.
@@ -130,6 +137,35 @@ public sealed interface Section {
   /** The database's areas, with the rights to them. */
   @Tag(11)
   record Access(Areas areas) implements Section {}
+
+  /** For each area of the {@link Access} in turn, its last serial and then those of its grants. */
+  @Tag(12)
+  record Serials(List<Long> numbers) implements Section {
+    static Serials of(Areas areas) {
+      List<Long> numbers = new ArrayList<>();
+      for (Areas.Area area : areas.all()) {
+        numbers.add(area.lastSerial());
+        area.grants().forEach(grant -> numbers.add(grant.serial()));
+      }
+      return new Serials(numbers);
+    }
+
+    boolean fit(Areas areas) {
+      return numbers.size() == of(areas).numbers.size();
+    }
+
+    Areas addTo(Areas areas) {
+      Iterator<Long> next = numbers.iterator();
+      List<Areas.Area> all = new ArrayList<>();
+      for (Areas.Area area : areas.all()) {
+        long last = next.next();
+        List<Areas.Grant> grants = new ArrayList<>();
+        area.grants().forEach(one -> grants.add(new Areas.Grant(one.group(), one.right(), next.next())));
+        all.add(new Areas.Area(area.name(), area.opened(), grants, last));
+      }
+      return new Areas(all);
+    }
+  }
 
   /**
    * A baseline, as in {@link Reply.Baselines.Entry}.

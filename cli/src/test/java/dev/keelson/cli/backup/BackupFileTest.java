@@ -128,7 +128,7 @@ class BackupFileTest {
   void theLayoutChangesOnlyWithTheFormat() {
     assertThat(Section.FORMAT + " " + Section.CODEC.layout())
         .isEqualTo(
-            "5 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*), 5=(long long), 6=((long bytes)* longs), 7=(int* string* string string), 8=(int int), 9=((long long)* (long string long string long long boolean)*), 10=(int long (string long)*), 11=(((string (int long)* (string [NONE, READ, WRITE])*)*))}");
+            "6 {1=(long long long long*), 2=((long bytes)*), 3=(long long (string long)*), 4=(string*), 5=(long long), 6=((long bytes)* longs), 7=(int* string* string string), 8=(int int), 9=((long long)* (long string long string long long boolean)*), 10=(int long (string long)*), 11=(((string (int long)* (string [NONE, READ, WRITE])*)*)), 12=(long*)}");
   }
 
   private static int after(byte[] file, int section) {

@@ -279,6 +279,18 @@ public final class AdminClient implements Admin {
     return Caller.expect(ask(address, new Request.Admin.DescribeRights()), Reply.OwnRights.class);
   }
 
+  /** The same from the first of these nodes that answers. */
+  public Reply.OwnRights rightsAtAny(List<String> addresses) {
+    for (String address : addresses.subList(0, addresses.size() - 1)) {
+      try {
+        return rightsAt(address);
+      } catch (KeelsonException e) {
+        // The next may answer.
+      }
+    }
+    return rightsAt(addresses.getLast());
+  }
+
   /** See {@link Request.Admin.KeepOut}. */
   public void keepOut(String address, List<String> names, List<Areas.Withdrawal> withdrawals) {
     Caller.expect(ask(address, new Request.Admin.KeepOut(names, withdrawals)), Reply.Done.class);

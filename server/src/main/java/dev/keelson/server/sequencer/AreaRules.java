@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.Areas.Grant;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Area;
 import dev.keelson.protocol.FormatVersion;
@@ -46,13 +47,23 @@ final class AreaRules {
     if (!(areas.named(request.area()).orElse(null) instanceof Area area)) {
       return unknown(request.area());
     }
-    Area changed = area.with(request.grant());
+    Area changed = area.with(numbered(request.grant(), area, speculative.ledger()));
     if (changed.grants().size() > Areas.MAX_GRANTS_AN_AREA) {
       return new Refused(
           Reason.LIMIT, "An area may have " + Areas.MAX_GRANTS_AN_AREA + " groups at most");
     }
     speculative.log(new Command.SetAreas(areas.with(changed)));
     return Reply.DONE;
+  }
+
+  /** A rehearsal's grants are its original's or trials, so later withdrawals there must reach them. */
+  private static Grant numbered(Grant asked, Area area, Ledger ledger) {
+    Grant old = area.ownGrantOf(asked.group());
+    long serial = old.serial();
+    if (asked.right().compareTo(old.right()) > 0 && ledger.version().includes(FormatVersion.V0_8)) {
+      serial = ledger.isRehearsal() ? asked.serial() : area.serialAt(ledger.commitNumber()) + 1;
+    }
+    return new Grant(asked.group(), asked.right(), serial);
   }
 
   /** Shard 0 has the roots, and is in no area. */

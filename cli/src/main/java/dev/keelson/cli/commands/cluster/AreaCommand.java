@@ -72,7 +72,8 @@ public final class AreaCommand {
           they have cached and may no longer read. Their unsaved edits stay.
 
           Like a revocation, that is noted in --folder and passed on to rehearsals, so that no
-          restore or take-over undoes it. It fails until a second site has confirmed it.""")
+          restore or take-over undoes it. It fails until a second site has confirmed it. If the
+          right is granted again, the rehearsals get back what their backups had.""")
   static final class Grant extends Subcommand {
     @Mixin ConnectionOptions connection;
     @Mixin FolderOption folder;
@@ -95,6 +96,7 @@ public final class AreaCommand {
       var change = new Areas.Withdrawal(area, new Areas.Grant(group, right));
       Reply.Described database;
       boolean withdraws;
+      Areas grantedAgain = null;
       try (AdminClient admin = AdminClient.connect(options)) {
         database = admin.describe();
         Areas before = database.scope().areas();
@@ -112,13 +114,17 @@ public final class AreaCommand {
           throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
         }
         if (lowers && isAdmin(options)) {
-          note(notes, change); // First, since the main site may be lost before it answers.
+          WithdrawalNotes.add(notes, change, admin); // First, since the main site may be lost before it answers.
         }
         admin.grant(area, change.left());
         if (isNoted || withdraws) {
-          note(notes, change);
+          WithdrawalNotes.add(notes, change, admin);
         }
-        Areas.Right now = admin.describe().scope().areas().named(area).orElseThrow().rightOf(group);
+        Areas after = admin.describe().scope().areas();
+        if (isNoted && !lowers && right != Areas.Right.NONE && !database.rehearsal()) {
+          grantedAgain = after;
+        }
+        Areas.Right now = after.named(area).orElseThrow().rightOf(group);
         out().printf("The right of %s to %s is now: %s.%n", group, area, wordFor(now));
         if (now.compareTo(right) > 0) {
           out().println("That is because everyone has it.");
@@ -128,6 +134,9 @@ public final class AreaCommand {
               .println(
                   "It is not noted in the cluster's folder, so a restore may undo it. Give that as --folder.");
         }
+      }
+      if (grantedAgain != null) {
+        Rehearsals.grantAgain(change, grantedAgain, database, options, folder.get(), out());
       }
       if (!withdraws) {
         SecondSiteNews.ofGrant(options, out());
@@ -144,13 +153,6 @@ public final class AreaCommand {
       Path own = options.credentials();
       return own != null
           && Credentials.subjectOf(Credentials.load(own).certificate()).role().equals("admin");
-    }
-
-    private static void note(List<ClusterFolder> folders, Areas.Withdrawal change)
-        throws IOException {
-      for (ClusterFolder one : folders) {
-        WithdrawalNotes.add(one, change);
-      }
     }
 
     /** The database's own, and its originals' unless it is a rehearsal. */

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a live database's revocation or withdrawal on to its rehearsals, which keep only what is
+ * Passes a live database's revocation, withdrawal or renewed grant on to its rehearsals, which keep only what is
  * in their own logs.
  */
 final class Rehearsals {
@@ -74,6 +74,33 @@ final class Rehearsals {
         "The rehearsal at %s still has the right. Take it away there with --rehearsal.";
     passOn(
         new Deed(action, "take the right away", "It is taken away", failure),
+        live,
+        cluster,
+        given,
+        out);
+  }
+
+  /** Undoes a {@link #withdraw}, up to the right that each rehearsal's backup had. */
+  static void grantAgain(
+      Areas.Withdrawal change,
+      Areas ofOriginal,
+      Reply.Described live,
+      ClientOptions cluster,
+      ClusterFolder given,
+      PrintWriter out)
+      throws IOException {
+    Consumer<AdminClient> action =
+        rehearsal -> {
+          Reply.Described database = rehearsal.describe();
+          Areas ofBackup = rehearsal.rightsAtAny(database.gateways()).restored();
+          database.scope().areas().grantsAgain(ofBackup, ofOriginal).stream()
+              .filter(one -> one.area().equals(change.area()))
+              .filter(one -> one.grant().group().equals(change.left().group()))
+              .forEach(one -> rehearsal.grant(one.area(), one.grant()));
+        };
+    String failure = "The rehearsal at %s may lack the right. Grant it there with --rehearsal.";
+    passOn(
+        new Deed(action, "grant the right", "Any right from the backup is given again", failure),
         live,
         cluster,
         given,

@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands.recovery;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.WithdrawalNotes;
@@ -16,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Takes away again the rights that a restore or a take-over would bring back. */
+/** Takes away again the rights that a restore or a take-over would bring back, and no more. */
 final class LostWithdrawals {
   private LostWithdrawals() {}
 
@@ -26,6 +27,33 @@ final class LostWithdrawals {
       noted.addAll(WithdrawalNotes.in(folder));
     }
     return noted;
+  }
+
+  /**
+   * Gives back the backup's rights that the original has withdrawn and then granted again. Only a
+   * leader is sure that it has not withdrawn them once more.
+   *
+   * @param noted these stand, such as one that was made in the rehearsal alone
+   */
+  static void grantAgain(
+      String leader, AdminClient brief, AdminClient target, List<Withdrawal> noted, PrintWriter out) {
+    Reply.Described database = target.describe();
+    Areas own = database.scope().areas();
+    List<Request.Admin.Grant> due;
+    try {
+      Areas there = brief.rightsAt(leader).areas();
+      due = own.grantsAgain(target.rightsAtAny(database.gateways()).restored(), there);
+    } catch (KeelsonException e) {
+      return; // Before version 0.8 a grant does not say when it was made.
+    }
+    for (Request.Admin.Grant one : due) {
+      if (noted.stream().noneMatch(note -> note.lowers(one.area(), one.grant()))) {
+        target.grant(one.area(), one.grant());
+        out.printf(
+            "The right of %s to %s had been granted again, and is: %s.%n",
+            one.grant().group(), one.area(), one.grant().right().name().toLowerCase(Locale.ROOT));
+      }
+    }
   }
 
   /** Leaves no group more than it has at this node of the original. */
@@ -80,7 +108,8 @@ final class LostWithdrawals {
       String group = trial.left().group();
       Areas.Area area = database.scope().areas().named(trial.area()).orElse(null);
       if (area != null) {
-        notes.add(new Withdrawal(area.name(), new Areas.Grant(group, area.ownRightOf(group))));
+        var kept = new Areas.Grant(group, area.ownRightOf(group));
+        notes.add(new Withdrawal(area.name(), kept, area.serialAt(database.restoredAt())));
       }
     }
     return notes;
@@ -100,13 +129,11 @@ final class LostWithdrawals {
 
   private static List<Withdrawal> trialsIn(Reply.Described database, AdminClient target) {
     if (database.rehearsal() && database.baselinesChanged()) {
-      for (String address : database.gateways()) {
-        try {
-          Reply.OwnRights rights = target.rightsAt(address);
-          return rights.areas().withdrawalsDownTo(rights.restored());
-        } catch (KeelsonException e) {
-          // Another node may answer. If none does, a trial grant goes too.
-        }
+      try {
+        Reply.OwnRights rights = target.rightsAtAny(database.gateways());
+        return rights.areas().withdrawalsDownTo(rights.restored());
+      } catch (KeelsonException e) {
+        // A trial grant then goes too.
       }
     }
     return List.of();

@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.recovery;
 
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.commands.recovery.Rivals.Reached;
 import dev.keelson.cli.console.CommandException;
@@ -261,6 +263,12 @@ final class Retirement {
     // Each node hears from the original by itself.
     successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
     NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
+    List<Long> lineage = new ArrayList<>(Original.databasesIn(successor.source()));
+    lineage.add(successor.identity());
+    var noted = LostWithdrawals.notedIn(WithdrawalNotes.foldersOf(lineage, folder, own));
+    for (String leader : rivals.leaders()) {
+      LostWithdrawals.grantAgain(leader, admin, rehearsal, noted, out);
+    }
     for (String address : rivals.bestInformed()) {
       LostWithdrawals.follow(address, admin, cluster, rehearsal, out);
     }

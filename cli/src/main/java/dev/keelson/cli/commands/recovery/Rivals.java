@@ -133,6 +133,11 @@ final class Rivals {
         .toList();
   }
 
+  /** The addresses of the live databases' leaders. */
+  List<String> leaders() {
+    return live().filter(node -> node.log().leads()).map(Reached::address).toList();
+  }
+
   /** The names that they have revoked. What a rehearsal revokes is only a trial. */
   List<String> revoked() {
     return live()
