@@ -1,6 +1,6 @@
 # A restore numbered backwards
 
-**Fixed,** but for a standby that is promoted late. Found by an independent model tester, on real processes.
+**Fixed,** and so is [a standby that is promoted late](a-promotion-numbered-backwards.md). Found by an independent model tester, on real processes.
 
 **How it showed.** A follower stored its position after a take-over, and a backup from before the take-over was restored. The position was then ahead of the database, and was not refused as too old.
 

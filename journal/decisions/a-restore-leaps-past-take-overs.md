@@ -27,6 +27,4 @@ A restored database's commit numbers have 14 digits and not 11, and take 7 bytes
 
 ## What is left
 
-- **A rehearsal has leapt before it is promoted.** If another restore is promoted meanwhile and this one then replaces it, the numbers can go backwards. They repeat only by a small chance, or if both then have a take-over and lie in the same trillion.
-  The cure is a second leap at the promotion. That puts a gap at the horizon with no commit after it, which neither a restore nor a take-over does, and was not built for lack of time. A test in `PromotionGapsTest` is expected to fail.
-- Shard numbers are dense, so they do repeat after a restore or a take-over. A shard is told from its namesake by the commit at which it was opened, which rests on the order of these numbers.
+A rehearsal has leapt before it is promoted, so [a promotion may have to leap again](../bugs/a-promotion-numbered-backwards.md). That entry also says why shard numbers still repeat.

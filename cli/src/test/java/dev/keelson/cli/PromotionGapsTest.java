@@ -5,6 +5,11 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.Commit;
+import dev.keelson.client.SnapshotTooOldException;
+import java.util.Arrays;
+import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
@@ -35,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Promotions that meet one another, are interrupted or are repeated, and the backups before them.
@@ -350,15 +354,7 @@ class PromotionGapsTest extends RestoreFixture {
     }
   }
 
-  /** A promoted database's commit numbers begin below those of the one that it replaces. */
-  static final class NumbersWentBackwards extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "The numbers leap in the restore, and not in the promotion",
-      withExceptions = NumbersWentBackwards.class)
   void aStandbyTakesItsNumbersPastRestoresThatWerePromotedMeanwhile() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);
@@ -370,9 +366,79 @@ class PromotionGapsTest extends RestoreFixture {
 
     keelson("promote", GONE, "--abandon-later-commits", standby.at()).succeeds();
 
-    if (connect(standby.options()).write(tx -> tx.create(VALUE)) <= last) {
-      throw new NumbersWentBackwards();
+    Database db = connect(standby.options());
+    assertThatThrownBy(() -> db.history().commitsAfter(last).toList())
+        .isInstanceOf(SnapshotTooOldException.class);
+    long first = db.write(tx -> tx.create(VALUE));
+    assertThat(first).isGreaterThan(TakeOver.resumeAfter(last));
+    standby.stop();
+    assertThat(connect(restored(old, file).options()).write(tx -> tx.create(VALUE)))
+        .isGreaterThan(first);
+  }
+
+  @Test
+  void aStandbyThatHasSkippedNumbersWorksBeforeItsNextCommitAndKeepsItsChanges() throws IOException {
+    Cluster old = cluster(1);
+    long[] ids = new long[2];
+    Database original = connect(old.options());
+    original.write(tx -> ids[0] = tx.create(VALUE));
+    original.history().keep("backed up");
+    Path file = backup(old);
+    Cluster standby = successor(old, addresses(3));
+    keelson("restore", file, standby.at()).succeeds();
+    Database trial = connect(standby.options().withRehearsal(true));
+    trial.write(tx -> ids[1] = tx.create(VALUE));
+    trial.history().keep("tried");
+    restored(old, file).stop();
+    try (AdminClient admin = AdminClient.connect(standby.options().withRehearsal(true))) {
+      // As a promotion that is interrupted just after its leap.
+      admin.skipForPromotion(trial.history().newest() + 1000);
     }
+    keelson("promote", GONE, "--abandon-later-commits", standby.at()).failsWith("--keep-changes");
+
+    keelson("promote", GONE, "--abandon-later-commits", "--keep-changes", standby.at()).succeeds();
+
+    for (int run = 0; run < 2; run++) {
+      Database db = connect(standby.options());
+      long start = db.history().newest();
+      assertThat(db.history().oldest()).isEqualTo(start);
+      assertThat(db.history().commitsAfter(start)).isEmpty();
+      try (Snapshot now = db.history().asOf(start);
+          Snapshot before = db.history().asOf(db.history().baseline("backed up").orElseThrow().commit());
+          Snapshot tried = db.history().asOf(db.history().baseline("tried").orElseThrow().commit())) {
+        assertThat(Arrays.asList(now.get(ids[1]), tried.get(ids[1]), before.get(ids[0])))
+            .containsOnly(VALUE);
+        assertThat(before.get(ids[1])).isNull();
+      }
+      assertThat(db.history().keep("run " + run).commit()).isEqualTo(start);
+      keelson("log", standby.at()).succeeds();
+      keelson("backup", scratch.resolve("after " + run), standby.at()).succeeds();
+      standby.nodes().getLast().close();
+      FileTrees.delete(standby.folder().config(standby.folder().nodes().getLast()).data());
+      restart(standby);
+    }
+    Database db = connect(standby.options());
+    long start = db.history().newest();
+    long next = db.write(tx -> tx.delete(ids[0]));
+    assertThat(db.history().commitsAfter(start).map(Commit::number)).containsExactly(next);
+    keelson("undo", next, standby.at()).succeeds();
+    assertThat(connect(restored(standby, scratch.resolve("after 1")).options()).<byte[]>read(view -> view.get(ids[1])))
+        .isEqualTo(VALUE);
+  }
+
+  @Test
+  void aStandbyTakesItsNumbersPastARestoreThatItReachesAndNoFolderNotes() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster standby = rehearsalOf(old, file);
+    restored(old, file).stop();
+    Cluster live = restored(old, file);
+    long last = connect(live.options()).write(tx -> tx.create(VALUE));
+    Files.delete(old.folder().path().resolve("authority").resolve("promoted"));
+
+    keelson("promote", GONE, "--abandon-later-commits", standby.at()).succeeds();
+
+    assertThat(connect(standby.options()).write(tx -> tx.create(VALUE))).isGreaterThan(last);
   }
 
   @Test

@@ -777,9 +777,13 @@ public sealed interface Request {
     @Tag(38)
     record BeginRestore(long commitNumber, String source) implements Change {}
 
-    /** During a restore, has the next commit follow this number, unless the last already does. */
+    /**
+     * During a restore, has the next commit follow this number, unless the last already does.
+     *
+     * @param isForPromotion it then does so in a rehearsal, whose history begins anew there
+     */
     @Tag(84)
-    record SkipTo(long commitNumber) implements Change {}
+    record SkipTo(long commitNumber, @Since(FormatVersion.V0_8) boolean isForPromotion) implements Change {}
 
     /**
      * During a restore, does as {@link KeepBaseline} does for a baseline of the backup.

@@ -5,7 +5,7 @@ import dev.keelson.protocol.TakeOver;
 import java.util.random.RandomGenerator;
 
 /** Chooses the number from which a restored database's commits go on. */
-final class Leap {
+public final class Leap {
   /** Room for 16 take-overs that the backup knows nothing of, and for the commits between them. */
   private static final long MARGIN = TakeOver.resumeAfter(0) * 17;
 
@@ -18,10 +18,17 @@ final class Leap {
    * A number past all that a history can have reached from this one. Its random part keeps apart
    * two restores that know nothing of each other.
    */
-  static long past(long known, RandomGenerator random) {
-    long least = leastPast(known);
-    long margin = Math.min(MARGIN, (Limits.HIGHEST_SKIPPED_COMMIT - least) / DIVISOR);
-    return least + margin + random.nextLong(margin + 1);
+  public static long past(long known, RandomGenerator random) {
+    return leastPast(known) + marginAt(known) + random.nextLong(marginAt(known) + 1);
+  }
+
+  /** Whether a number is as far on as a leap from the known one. */
+  public static boolean isPast(long number, long known) {
+    return number >= leastPast(known) + marginAt(known);
+  }
+
+  private static long marginAt(long known) {
+    return Math.min(MARGIN, (Limits.HIGHEST_SKIPPED_COMMIT - leastPast(known)) / DIVISOR);
   }
 
   /** No leap from this number ends lower, and a restore's commits before its leap stay lower. */

@@ -424,7 +424,12 @@ public final class AdminClient implements Admin {
 
   /** Has a restore's next commit come after this number. */
   public void skipTo(long commitNumber) {
-    change(new Request.Admin.SkipTo(commitNumber));
+    change(new Request.Admin.SkipTo(commitNumber, false));
+  }
+
+  /** The same in a rehearsal whose restore has ended. */
+  public void skipForPromotion(long commitNumber) {
+    change(new Request.Admin.SkipTo(commitNumber, true));
   }
 
   /**

@@ -555,7 +555,7 @@ public final class Ledger {
     return restoring || unpromoted;
   }
 
-  /** Whether it is a rehearsal that has named or dropped a baseline since its restore. */
+  /** Whether it is a rehearsal that has named or dropped a baseline, or skipped its own commits. */
   public boolean rehearsalChangedBaselines() {
     return rehearsalChangedBaselines;
   }
@@ -785,6 +785,12 @@ public final class Ledger {
         forgetClients();
       }
       case Command.SkipTo skip -> {
+        if (!restoring) {
+          // A rehearsal begins anew there. What it has committed must still count as a change.
+          rehearsalChangedBaselines |= commitNumber != restoredAt;
+          restoredAt = skip.commitNumber();
+          history.raise(restoredAt, timeMillis);
+        }
         commitNumber = skip.commitNumber();
         claims.skipTo(commitNumber);
       }

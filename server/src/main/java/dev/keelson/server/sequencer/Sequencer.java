@@ -453,7 +453,7 @@ final class Sequencer {
       case Admin.BeginRestore begin -> beginRestore(begin);
       case Admin.Promote promote -> promote(promote);
       case Admin.AmendSource amend -> amendSource(amend);
-      case Admin.SkipTo skip -> skipTo(skip.commitNumber());
+      case Admin.SkipTo skip -> skipTo(skip.commitNumber(), skip.isForPromotion());
       case Admin.EndRestore _ -> {
         speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
@@ -476,10 +476,16 @@ final class Sequencer {
         : 0;
   }
 
-  private Reply skipTo(long commitNumber) {
-    if (!speculative.ledger().isRestoring() || commitNumber > Limits.HIGHEST_SKIPPED_COMMIT) {
+  private Reply skipTo(long commitNumber, boolean isForPromotion) {
+    Ledger ledger = speculative.ledger();
+    boolean maySkip = ledger.isRestoring() || (isForPromotion && ledger.isRehearsal());
+    if (!maySkip || commitNumber > Limits.HIGHEST_SKIPPED_COMMIT) {
       return new Refused(Reason.INVALID, "Only a restore skips commit numbers, and not that many");
-    } else if (commitNumber > speculative.ledger().commitNumber()) {
+    } else if (!ledger.isRestoring() && !ledger.version().includes(FormatVersion.V0_8)) {
+      return new Refused(Reason.INVALID, "The rehearsal's upgrade is unfinished");
+    }
+    deferred.numberAll();
+    if (commitNumber > ledger.commitNumber()) {
       speculative.logAlone(new Command.SkipTo(commitNumber));
     }
     return Reply.DONE;

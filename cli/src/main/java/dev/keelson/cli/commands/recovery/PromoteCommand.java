@@ -55,6 +55,9 @@ import picocli.CommandLine.Option;
         finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
         it finds the original running.
 
+        Commit numbers go on past those of every database that it replaces. If that takes a
+        skip, the history of the rehearsal's own commits ends there. Baselines stay.
+
         Nodes' certificates from before 0.6.0 must be renewed.
 
         It takes over the names that the nodes reached have revoked, leaves no group a right that
@@ -136,7 +139,7 @@ public final class PromoteCommand extends Subcommand {
               .carryOut(addressesIn(folder, cluster), folder);
           List<Areas.Withdrawal> kept = LostWithdrawals.notesOfTrials(admin);
           mark.promote(
-              keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt(),
+              keepChanges ? admin.database().read(View::commitNumber) : admin.describe().restoredAt(),
               !keepChanges);
           LostWithdrawals.replaceNotes(
               kept,

@@ -1,5 +1,9 @@
 package dev.keelson.cli.commands.recovery;
 
+import dev.keelson.cli.backup.Leap;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.KeelsonException;
+import java.security.SecureRandom;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PromotedRestore;
@@ -66,8 +70,12 @@ final class Siblings {
         .toList();
   }
 
-  /** Moves the rehearsal's new ids past theirs, and notes it in the folders as the next of them. */
+  /**
+   * Moves the rehearsal's commit numbers and new ids past theirs, and notes it in the folders as the
+   * next of them.
+   */
   void followWith(AdminClient rehearsal) throws IOException {
+    leapIfBehind(rehearsal);
     int shards = rehearsal.describe().nextPages().size();
     for (int shard = 0; shard < shards && !all.isEmpty(); shard++) {
       long clear = nextPageIn(shard) + Limits.PAGES_SINCE_BACKUP;
@@ -75,6 +83,26 @@ final class Siblings {
     }
     var _ = rehearsal.database().history().newest(); // The gateway then knows the new pages.
     note(rehearsal.describe(), folders);
+  }
+
+  /** Its restore leapt only past what was known then. */
+  private void leapIfBehind(AdminClient rehearsal) {
+    long own = rehearsal.describe().restoredAt();
+    long noted = all.stream().mapToLong(PromotedRestore::restoredAt).reduce(0, Math::max);
+    long seen =
+        rivals.reached().stream().mapToLong(node -> node.log().commitNumber()).reduce(0, Math::max);
+    if ((noted > 0 && !Leap.isPast(own, noted)) || (own > 0 && own <= seen)) {
+      long known = Math.max(Math.max(noted, seen), rehearsal.database().history().newest());
+      try {
+        rehearsal.skipForPromotion(Leap.past(known, new SecureRandom()));
+      } catch (KeelsonException | IllegalArgumentException e) {
+        throw new CommandException(
+            ("Nothing was retired or promoted, since the rehearsal could not move its commit numbers"
+                    + " past those of the databases that it replaces: %s. If an earlier release"
+                    + " restored it, upgrade it and run `keelson upgrade finish --rehearsal`.")
+                .formatted(e.getMessage()));
+      }
+    }
   }
 
   /** Notes a restore's promotion in the folders, as finished unless it is still a rehearsal. */
