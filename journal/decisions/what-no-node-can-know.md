@@ -1,6 +1,6 @@
 # What no node can know
 
-**This holds in part.** In case 3, [a rehearsal keeps the names that it has heard](../bugs/a-restarted-rehearsal-forgot-revoked-names.md), and [the revoked admin](../bugs/a-revoked-admin-commands-a-cut-off-node.md) is an open bug. It puts four known issues of 0.6.0 outside the failure model, after one more try at each.
+**This holds in part.** In case 3, [a rehearsal keeps the names that it has heard](../bugs/a-restarted-rehearsal-forgot-revoked-names.md), and [the revoked admin](../bugs/a-revoked-admin-commands-a-cut-off-node.md) is an open bug, now only at a node that reaches nobody who knows. It puts four known issues of 0.6.0 outside the failure model, after one more try at each.
 
 Each argument has one form. Two runs give a process the same disk, clock and messages, so it acts alike in both. A promise makes it act in the first, and that act is the harm in the second. To check one, look for an input that differs, or for a promise that could be given up more cheaply.
 

@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -52,6 +53,7 @@ final class Gateways implements LedgerView.Listener {
   private final Feed feed;
   private final Shards shards;
   private final LocalAdmin localAdmin;
+  private final AdminVetting vetting;
   private final Mirroring mirroring;
   private final Supplier<NodeStatus> status;
   private final List<Link> links = new ArrayList<>();
@@ -75,6 +77,7 @@ final class Gateways implements LedgerView.Listener {
       Feed feed,
       Shards shards,
       LocalAdmin localAdmin,
+      AdminVetting vetting,
       Mirroring mirroring,
       Supplier<NodeStatus> status) {
     this.context = context;
@@ -84,6 +87,7 @@ final class Gateways implements LedgerView.Listener {
     this.feed = feed;
     this.shards = shards;
     this.localAdmin = localAdmin;
+    this.vetting = vetting;
     this.mirroring = mirroring;
     this.status = status;
     this.previews = new Previews(context.tuning().retainedLogBytes() / 8);
@@ -275,24 +279,26 @@ final class Gateways implements LedgerView.Listener {
             answer(call, localAdmin.unlessRevoked(() -> new Reply.Status(status.get())));
         case ToCore.AskSessions(long call) ->
             answer(call, localAdmin.unlessRevoked(() -> listSessions()));
+        case ToCore.Vet(long call, Principal admin, boolean mayWait) ->
+            vetting.vet(admin, mayWait, reply -> answer(call, reply));
         case ToCore.Identify(long call) -> answer(call, localAdmin.identify());
-        case ToCore.Introduce(long call, String admin, Request.Admin.Introduce request) ->
-            answer(call, localAdmin.introduce(admin, request));
-        case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
+        case ToCore.Introduce(long call, Request.Admin.Introduce request) ->
+            answer(call, localAdmin.introduce(request));
+        case ToCore.Vouch(long call) -> answer(call, localAdmin.vouch());
         case ToCore.AskCut(long call) -> answer(call, mirroring.describeCut());
-        case ToCore.TakeOver(long call, String admin, Request.Admin.OfTakeOver step) ->
-            mirroring.carryOut(admin, step, reply -> answer(call, reply));
+        case ToCore.TakeOver(long call, Request.Admin.OfTakeOver step) ->
+            mirroring.carryOut(step, reply -> answer(call, reply));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.DescribeRights(long call) -> answer(call, localAdmin.describeRights());
         case ToCore.KeepOut(long call, Request.Admin.KeepOut request) -> {
           publish(new ToGateway.KeepOut(request));
           answer(call, Reply.DONE);
         }
-        case ToCore.Suspend(long call, String admin, Request.Admin.Suspend request) ->
-            answer(call, localAdmin.suspend(admin, request));
+        case ToCore.Suspend(long call, Request.Admin.Suspend request) ->
+            answer(call, localAdmin.suspend(request));
         case ToCore.Resume(long call, long successor) -> answer(call, localAdmin.resume(successor));
-        case ToCore.Retire(long call, String admin, Request.Admin.Retire request) -> {
-          Reply reply = localAdmin.retire(admin, request);
+        case ToCore.Retire(long call, Request.Admin.Retire request) -> {
+          Reply reply = localAdmin.retire(request);
           if (localAdmin.isRetired()) {
             routing.retire();
           }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * What an operator has one node do without a quorum. With no leader, the node cannot tell which of
- * its last entries count. So all of them do.
+ * its last entries count. So all of them do. {@link AdminVetting} has said who may.
  */
 final class LocalAdmin {
   private static final String CANNOT_WRITE = "cannot write that it is retired. Its log says why";
@@ -166,11 +166,9 @@ final class LocalAdmin {
             whole.nextPages()));
   }
 
-  Reply suspend(String admin, Request.Admin.Suspend request) {
+  Reply suspend(Request.Admin.Suspend request) {
     Ledger whole = ledgerOfWholeLog();
-    if (whole.isRevoked(admin)) {
-      return Ledger.refusalOfRevoked(admin);
-    } else if (request.database() == 0 || request.database() != whole.identity()) {
+    if (request.database() == 0 || request.database() != whole.identity()) {
       return refusal("belongs to another database");
     } else if (successor.orElse(request.successor()) != request.successor()) {
       return refusal(
@@ -191,7 +189,7 @@ final class LocalAdmin {
     return Reply.DONE;
   }
 
-  Reply retire(String admin, Request.Admin.Retire request) {
+  Reply retire(Request.Admin.Retire request) {
     Ledger whole = ledgerOfWholeLog();
     if (request.run() == 0
         && RestoreSource.replacedIn(whole.source()).contains(request.successor())) {
@@ -202,7 +200,6 @@ final class LocalAdmin {
     } else if (request.run() != 0 && !suspendedBy.contains(request.run())) {
       return refusal("was resumed or restarted after it was checked");
     } else if (suspend(
-            admin,
             new Request.Admin.Suspend(request.database(), request.successor(), request.run()))
         instanceof Reply.Refused refusal) {
       return refusal;
@@ -221,20 +218,15 @@ final class LocalAdmin {
     return new Reply.Identity(context.node(), ledgerOfWholeLog().identity(), run);
   }
 
-  Reply introduce(String admin, Request.Admin.Introduce request) {
-    if (ledgerOfWholeLog().isRevoked(admin)) {
-      return Ledger.refusalOfRevoked(admin);
-    } else if (run == 0 || request.run() != run) {
+  Reply introduce(Request.Admin.Introduce request) {
+    if (run == 0 || request.run() != run) {
       return refusal("has restarted meanwhile. Run the command again");
     }
     addresses.introduce(request.nodes(), feed.ledger().topology());
     return Reply.DONE;
   }
 
-  Reply vouch(String admin) {
-    if (ledgerOfWholeLog().isRevoked(admin)) {
-      return Ledger.refusalOfRevoked(admin);
-    }
+  Reply vouch() {
     return raft.vouch() ? Reply.DONE : refusal("has an empty disk, so nobody can vouch for it");
   }
 

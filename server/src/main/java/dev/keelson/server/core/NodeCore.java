@@ -64,6 +64,7 @@ public final class NodeCore implements NodeLogic {
   private final ShardReader reader;
   private final Shards shards;
   private final LocalAdmin localAdmin;
+  private final AdminVetting vetting;
   private final Routing routing;
   private final BiConsumer<Integer, PeerMessage> courier;
   private final Proposals proposals;
@@ -134,6 +135,7 @@ public final class NodeCore implements NodeLogic {
     rescueRecord = shards::rescue;
     AddressBook addresses = new AddressBook(context);
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
+    vetting = new AdminVetting(context, raft, feed);
     proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
     reachability = new Reachability(context, feed, this::publish);
     mirroring =
@@ -148,7 +150,7 @@ public final class NodeCore implements NodeLogic {
                 addresses::follow));
     gateways =
         new Gateways(
-            context, routing, raft, quorumRead, feed, shards, localAdmin, mirroring, this::status);
+            context, routing, raft, quorumRead, feed, shards, localAdmin, vetting, mirroring, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -225,6 +227,8 @@ public final class NodeCore implements NodeLogic {
       }
       case PeerMessage.OfMirrors ofMirrors -> mirroring.onMessage(from, ofMirrors);
       case PeerMessage.Here here -> reachability.onHere(from, here);
+      case PeerMessage.AskRevoked ask -> vetting.onAsk(from, ask);
+      case PeerMessage.TellRevoked told -> vetting.onTold(from, told);
       case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
       case PeerMessage.LeaseStamp stamp -> {
         if (from == raft.leader()) {
@@ -533,6 +537,7 @@ public final class NodeCore implements NodeLogic {
     raft.tick();
 
     localAdmin.tick();
+    vetting.tick();
     readmission.tick();
     reachability.tick();
     mirroring.tick();

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
@@ -418,11 +419,29 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           sessions.answer(session, call, refusal);
         } else if (releases.refuses(session, request)) {
           sessions.answer(session, call, releases.refusalOf(session));
+        } else if (request instanceof Admin.Local local
+            && doubt.needsVetting(session.link.principal(), local)) {
+          vetAndServe(session, call, local);
         } else {
           serve(session, call, request);
         }
       }
     }
+  }
+
+  /** A successor's call must not wait, since a node that has restarted serves soon after. */
+  private void vetAndServe(Session session, long call, Admin.Local request) {
+    Principal admin = session.link.principal();
+    boolean mayWait = !(request instanceof Admin.Status) && admin.otherDatabase() == 0;
+    core.ask(
+        asked -> new ToCore.Vet(asked, admin, mayWait),
+        verdict -> {
+          if (verdict instanceof Reply.Refused) {
+            sessions.answer(session, call, verdict);
+          } else {
+            serve(session, call, request);
+          }
+        });
   }
 
   private Reply.@Nullable Refused checkAccess(Session session, Request request) {
@@ -474,11 +493,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           sessions.refuse(session, call, Reason.UNAVAILABLE, "This node " + why);
       case Admin.Vouch _ ->
           core.ask(
-              asked -> new ToCore.Vouch(asked, session.name),
+              ToCore.Vouch::new,
               reply -> sessions.answer(session, call, reply));
       case Admin.OfTakeOver step ->
           core.ask(
-              asked -> new ToCore.TakeOver(asked, session.name, step),
+              asked -> new ToCore.TakeOver(asked, step),
               reply -> sessions.answer(session, call, reply));
       case Request.Mirrored _ when session.open ->
           readIndex.whenPresent(
@@ -497,11 +516,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           core.ask(ToCore.Identify::new, reply -> sessions.answer(session, call, reply));
       case Admin.Introduce introduce ->
           core.ask(
-              asked -> new ToCore.Introduce(asked, session.name, introduce),
+              asked -> new ToCore.Introduce(asked, introduce),
               reply -> sessions.answer(session, call, reply));
       case Admin.Suspend suspend ->
           core.ask(
-              asked -> new ToCore.Suspend(asked, session.name, suspend),
+              asked -> new ToCore.Suspend(asked, suspend),
               reply -> sessions.answer(session, call, reply));
       case Admin.Resume(long successor) ->
           core.ask(
@@ -509,7 +528,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
               reply -> sessions.answer(session, call, reply));
       case Admin.Retire retire ->
           core.ask(
-              asked -> new ToCore.Retire(asked, session.name, retire),
+              asked -> new ToCore.Retire(asked, retire),
               reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> openings.open(session, call, open);
       case Request.Follow _ when session.open -> siteFeeds.follow(session, call);

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
@@ -61,6 +62,18 @@ final class RevocationDoubt {
     return !client.isOnThisMachine() && clock.getAsLong() >= knowsOwnUntil
         ? CUT_OFF
         : againstSessionOf(client);
+  }
+
+  /**
+   * Whether the call gives an admin more than anybody gets, on no quorum's word. The applied ledger
+   * is then not enough to go by.
+   */
+  boolean needsVetting(Principal client, Admin.Local request) {
+    return switch (request) {
+      case Admin.RevokedNames _, Admin.RevokedNodes _, Admin.Sessions _, Admin.Sites _ -> false;
+      case Admin.Status _ -> client.may(Principal.Role.ADMIN) && againstStatusFor(client) != null;
+      default -> true;
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
@@ -22,10 +23,18 @@ public sealed interface ToCore {
   record AskSessions(long call) implements ToCore {}
 
   /**
+   * Asks whether an admin may make a call that needs no quorum. Answered {@link
+   * PeerMessage.CommitResult}.
+   *
+   * @param mayWait whether a node that has just started may first give its peers time to answer
+   */
+  record Vet(long call, Principal admin, boolean mayWait) implements ToCore {}
+
+  /**
    * An operator's assurance that this node's disk is up to date. Answered {@link
    * PeerMessage.CommitResult}.
    */
-  record Vouch(long call, String admin) implements ToCore {}
+  record Vouch(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
   record DescribeOwn(long call) implements ToCore {}
@@ -38,22 +47,22 @@ public sealed interface ToCore {
   record AskCut(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
-  record TakeOver(long call, String admin, Request.Admin.OfTakeOver step) implements ToCore {}
+  record TakeOver(long call, Request.Admin.OfTakeOver step) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
   record Identify(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
-  record Introduce(long call, String admin, Request.Admin.Introduce request) implements ToCore {}
+  record Introduce(long call, Request.Admin.Introduce request) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
-  record Suspend(long call, String admin, Request.Admin.Suspend request) implements ToCore {}
+  record Suspend(long call, Request.Admin.Suspend request) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
   record Resume(long call, long successor) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
-  record Retire(long call, String admin, Request.Admin.Retire request) implements ToCore {}
+  record Retire(long call, Request.Admin.Retire request) implements ToCore {}
 
   /**
    * Asks under which name a client incarnation was issued. Answered {@link

@@ -120,9 +120,9 @@ public final class Mirroring {
     }
   }
 
-  public void carryOut(String admin, Request.Admin.OfTakeOver step, Consumer<Reply> answer) {
+  public void carryOut(Request.Admin.OfTakeOver step, Consumer<Reply> answer) {
     followRole();
-    takeOver.carryOut(admin, step, answer);
+    takeOver.carryOut(step, answer);
   }
 
   /** Whether this node leads, and its second site has not just said that it could take over. */

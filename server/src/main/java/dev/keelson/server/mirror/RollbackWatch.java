@@ -63,12 +63,11 @@ final class RollbackWatch {
           .distinct()
           .forEach(node -> context.send(node, word));
     } else if (raft.leader() == 0 && raft.guardsWholeLog() && telling.isDue(context.now())) {
-      long last = raft.lastIndex();
       var end =
           new MirrorsEnd(
               feed.identity(),
-              last,
-              raft.entry(last).term(),
+              raft.lastIndex(),
+              raft.lastTerm(),
               ledger.epoch(),
               ledger.commitNumber());
       feed.members().forEach(node -> context.send(node, end));

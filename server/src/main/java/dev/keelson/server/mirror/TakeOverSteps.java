@@ -61,16 +61,12 @@ final class TakeOverSteps {
 
   /** Whether it has promised a take-over that its log does not have. */
   boolean hasLeftMainSite() {
-    return feed.identity() != 0 && Eras.of(raft.term()) > Eras.of(lastTerm());
+    return feed.identity() != 0 && Eras.of(raft.term()) > Eras.of(raft.lastTerm());
   }
 
   /** Answers once the step is on disk. */
-  void carryOut(String admin, Admin.OfTakeOver step, Consumer<Reply> answer) {
+  void carryOut(Admin.OfTakeOver step, Consumer<Reply> answer) {
     Ledger whole = feed.ledgerAfter(raft.unapplied());
-    if (whole.isRevoked(admin)) {
-      answer.accept(Ledger.refusalOfRevoked(admin));
-      return;
-    }
     MirrorState before = describe(whole);
     String objection =
         switch (step) {
@@ -126,7 +122,7 @@ final class TakeOverSteps {
             ? mirrored.get()
             : new Held(
                 raft.lastIndex(),
-                lastTerm(),
+                raft.lastTerm(),
                 whole.commitNumber(),
                 whole.timeMillis(),
                 whole.times().lastMillis(),
@@ -162,7 +158,7 @@ final class TakeOverSteps {
     Topology topology = whole.topology();
     if (topology.member(context.node()).isEmpty()) {
       return Role.EMPTY;
-    } else if (Eras.of(lastTerm()) > whole.era()) {
+    } else if (Eras.of(raft.lastTerm()) > whole.era()) {
       return Role.TAKING_OVER;
     } else if (topology.isMirror(context.node())) {
       return Role.MIRROR;
@@ -178,9 +174,5 @@ final class TakeOverSteps {
       case SWITCHING -> whole.topology().node(sender).isPresent();
       case EMPTY, MAIN, TAKING_OVER -> false;
     };
-  }
-
-  private long lastTerm() {
-    return raft.entry(raft.lastIndex()).term();
   }
 }

@@ -247,6 +247,10 @@ public final class Raft {
     return log.lastIndex();
   }
 
+  public long lastTerm() {
+    return log.lastTerm();
+  }
+
   public long appliedIndex() {
     return appliedIndex;
   }

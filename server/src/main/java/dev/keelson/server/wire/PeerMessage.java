@@ -177,6 +177,20 @@ public sealed interface PeerMessage {
   @Tag(66)
   record Here(long identity, boolean hearsYou) implements PeerMessage {}
 
+  /**
+   * From a node that has not caught up with a leader. It is answered if there is news.
+   *
+   * @param digest of the names that it last heard from the receiver, if it has
+   */
+  @Tag(216)
+  @Since(FormatVersion.V0_8)
+  record AskRevoked(long identity, boolean hasHeard, int digest) implements PeerMessage {}
+
+  /** The names and keys that the sender's log revokes. */
+  @Tag(217)
+  @Since(FormatVersion.V0_8)
+  record TellRevoked(long identity, List<String> names) implements PeerMessage {}
+
   /** The leader asks a node for its time of day. Answered {@link TellTime} at once. */
   @Tag(67)
   record AskTime(long round, long askedMillis) implements PeerMessage {}

@@ -44,6 +44,7 @@ final class Client implements ClientLink {
   long through;
   boolean closed;
   boolean isOnNodesMachine = true;
+  String key = "";
   ReleaseNumber release = ReleaseNumber.CURRENT;
 
   /** That of its connection. The client itself could speak the newest. */
@@ -185,7 +186,7 @@ final class Client implements ClientLink {
   @Override
   public Principal principal() {
     var role = name.equals("admin") ? Principal.Role.ADMIN : Principal.Role.WRITER;
-    return new Principal(name, role, false, 0, true, isOnNodesMachine, group, "");
+    return new Principal(name, role, false, 0, true, isOnNodesMachine, group, key);
   }
 
   @Override

@@ -3,6 +3,9 @@ package dev.keelson.server.guards;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -73,25 +76,80 @@ class CutOffStatusTest {
     private static final long serialVersionUID = 1;
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void anAdminWhoWasRevokedWhileTheNodeWasDownCannotVouchForIt(int millisSinceItsStart) {
+    revokeWhileTheLastNodeIsDown("admin");
+    cluster.node(2).restart();
+    cluster.node(3).restart();
+    cluster.run(millisSinceItsStart);
+
+    assertRefused(fromAfar("admin").ask(new Admin.Vouch()), Reason.DENIED);
+  }
+
+  @Test
+  void norDoAnythingElseThereThoughThePeerThatKnewHasStoppedSince() {
+    revokeWhileTheLastNodeIsDown("admin");
+    cluster.node(3).restart();
+    cluster.run(5000);
+    cluster.node(2).restart();
+    cluster.run(1000);
+    cluster.node(2).crash();
+    cluster.run(5000);
+
+    for (Request request :
+        List.of(
+            new Admin.Status(),
+            new Admin.DescribeOwn(),
+            new Admin.DescribeRights(),
+            new Admin.DescribeMirror(),
+            new Admin.KeepOut(List.of("ann"), List.of()),
+            new Admin.Suspend(Cluster.IDENTITY, 7, 1),
+            new Admin.Resume(7),
+            new Admin.Retire(Cluster.IDENTITY, 7, Long.MAX_VALUE, 0))) {
+      assertRefused(fromAfar("admin").ask(request), Reason.DENIED);
+    }
+  }
+
+  @Test
+  void aRevokedKeyCountsAsARevokedNameDoes() {
+    String key = Credentials.KEY_PREFIX + "0123456789abcdef";
+    revokeWhileTheLastNodeIsDown(key);
+    cluster.node(2).restart();
+    cluster.node(3).restart();
+
+    Client thief = fromAfar("admin");
+    thief.key = key;
+    assertRefused(thief.ask(new Admin.Vouch()), Reason.DENIED);
+    assertThat(fromAfar("admin").ask(new Admin.Vouch())).isEqualTo(Reply.DONE);
+  }
+
+  /** It sees what the survivors of {@code anAdminElsewhere...} see, and must obey as they do. */
   @Test
   @ExpectedToFail(
       value = "The node cannot tell this admin from one who recovers it",
       withExceptions = RevokedAdminObeyed.class)
-  void anAdminWhoWasRevokedWhileTheNodeWasDownCannotVouchForIt() {
-    cluster.awaitCheckpoint(3);
-    cluster.node(3).crash();
-    var _ = cluster.connect(1, "admin").send(new Admin.Revoke("admin")); // That ends its session.
-    cluster.run(1000);
-    assertRefused(new Client(cluster, 2, "admin").ask(new Admin.Vouch()), Reason.DENIED);
-    cluster.node(1).crash();
-    cluster.node(2).crash();
-    cluster.node(2).restart();
+  void aNodeThatReachesNoPeerRefusesARevokedAdminToo() {
+    revokeWhileTheLastNodeIsDown("admin");
     cluster.node(3).restart();
     cluster.run(3000);
 
     if (fromAfar("admin").ask(new Admin.Vouch()).equals(Reply.DONE)) {
       throw new RevokedAdminObeyed();
     }
+  }
+
+  /** It leaves all nodes down. */
+  private void revokeWhileTheLastNodeIsDown(String name) {
+    cluster.awaitCheckpoint(3);
+    cluster.node(3).crash();
+    var _ = cluster.connect(1, "admin").send(new Admin.Revoke(name)); // That may end its session.
+    cluster.run(1000);
+    if (name.equals("admin")) {
+      assertRefused(new Client(cluster, 2, "admin").ask(new Admin.Vouch()), Reason.DENIED);
+    }
+    cluster.node(1).crash();
+    cluster.node(2).crash();
   }
 
   private void assertIsWithheld() {
