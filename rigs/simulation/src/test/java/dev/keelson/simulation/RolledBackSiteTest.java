@@ -100,6 +100,7 @@ class RolledBackSiteTest {
                     && (!append.entries().isEmpty() || append.previousTerm() == append.term()));
           }
         });
+    world.run(SECONDS); // What the mirrors had sent before is lost.
     yard.forEach(Machine::start);
     User bob = connect();
     long commit = bob.increment(counter);
