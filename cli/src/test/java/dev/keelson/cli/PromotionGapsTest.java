@@ -5,18 +5,17 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.client.Snapshot;
-import dev.keelson.client.Commit;
-import dev.keelson.client.SnapshotTooOldException;
-import java.util.Arrays;
-import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.FileTrees;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
+import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -33,6 +32,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -377,7 +377,8 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  void aStandbyThatHasSkippedNumbersWorksBeforeItsNextCommitAndKeepsItsChanges() throws IOException {
+  void aStandbyThatHasSkippedNumbersWorksBeforeItsNextCommitAndKeepsItsChanges()
+      throws IOException {
     Cluster old = cluster(1);
     long[] ids = new long[2];
     Database original = connect(old.options());
@@ -404,8 +405,10 @@ class PromotionGapsTest extends RestoreFixture {
       assertThat(db.history().oldest()).isEqualTo(start);
       assertThat(db.history().commitsAfter(start)).isEmpty();
       try (Snapshot now = db.history().asOf(start);
-          Snapshot before = db.history().asOf(db.history().baseline("backed up").orElseThrow().commit());
-          Snapshot tried = db.history().asOf(db.history().baseline("tried").orElseThrow().commit())) {
+          Snapshot before =
+              db.history().asOf(db.history().baseline("backed up").orElseThrow().commit());
+          Snapshot tried =
+              db.history().asOf(db.history().baseline("tried").orElseThrow().commit())) {
         assertThat(Arrays.asList(now.get(ids[1]), tried.get(ids[1]), before.get(ids[0])))
             .containsOnly(VALUE);
         assertThat(before.get(ids[1])).isNull();
@@ -422,7 +425,9 @@ class PromotionGapsTest extends RestoreFixture {
     long next = db.write(tx -> tx.delete(ids[0]));
     assertThat(db.history().commitsAfter(start).map(Commit::number)).containsExactly(next);
     keelson("undo", next, standby.at()).succeeds();
-    assertThat(connect(restored(standby, scratch.resolve("after 1")).options()).<byte[]>read(view -> view.get(ids[1])))
+    assertThat(
+            connect(restored(standby, scratch.resolve("after 1")).options())
+                .<byte[]>read(view -> view.get(ids[1])))
         .isEqualTo(VALUE);
   }
 

@@ -1,7 +1,7 @@
 package dev.keelson.protocol;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +105,8 @@ public record Areas(List<Area> all) {
     }
 
     public Area withShard(Shard shard) {
-      return new Area(name, Stream.concat(opened.stream(), Stream.of(shard)).toList(), grants, lastSerial);
+      return new Area(
+          name, Stream.concat(opened.stream(), Stream.of(shard)).toList(), grants, lastSerial);
     }
 
     /** With this grant in place of the group's last. */
@@ -193,7 +194,12 @@ public record Areas(List<Area> all) {
     return new Areas(
         all.stream()
             .filter(area -> area.rightOf(group) != Right.NONE)
-            .map(area -> new Area(area.name, area.opened, area.grantsFor(group).map(one -> new Grant(one.group, one.right)).toList()))
+            .map(
+                area ->
+                    new Area(
+                        area.name,
+                        area.opened,
+                        area.grantsFor(group).map(one -> new Grant(one.group, one.right)).toList()))
             .toList());
   }
 }

@@ -783,7 +783,8 @@ public sealed interface Request {
      * @param isForPromotion it then does so in a rehearsal, whose history begins anew there
      */
     @Tag(84)
-    record SkipTo(long commitNumber, @Since(FormatVersion.V0_8) boolean isForPromotion) implements Change {}
+    record SkipTo(long commitNumber, @Since(FormatVersion.V0_8) boolean isForPromotion)
+        implements Change {}
 
     /**
      * During a restore, does as {@link KeepBaseline} does for a baseline of the backup.

@@ -1,16 +1,16 @@
 package dev.keelson.cli.backup;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
  * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
- * {@link Past}, one {@link Access}, one {@link Serials}, any number of {@link Changes}, which {@link Stage} sections may
- * divide, and one {@link End}. Each section is its length, the CRC-32C of its bytes, and those
- * bytes. Numbers outside sections are big-endian.
+ * {@link Past}, one {@link Access}, one {@link Serials}, any number of {@link Changes}, which
+ * {@link Stage} sections may divide, and one {@link End}. Each section is its length, the CRC-32C
+ * of its bytes, and those bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
@@ -160,7 +160,8 @@ public sealed interface Section {
       for (Areas.Area area : areas.all()) {
         long last = next.next();
         List<Areas.Grant> grants = new ArrayList<>();
-        area.grants().forEach(one -> grants.add(new Areas.Grant(one.group(), one.right(), next.next())));
+        area.grants()
+            .forEach(one -> grants.add(new Areas.Grant(one.group(), one.right(), next.next())));
         all.add(new Areas.Area(area.name(), area.opened(), grants, last));
       }
       return new Areas(all);

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rights that were taken away, as a cluster's folder notes them beside the revoked names. They
- * outlast the nodes. A line has an area, a group, the last serial that it applies to, and a
- * right. It replaces earlier ones.
+ * outlast the nodes. A line has an area, a group, the last serial that it applies to, and a right.
+ * It replaces earlier ones.
  */
 public final class WithdrawalNotes {
   private WithdrawalNotes() {}
@@ -42,7 +42,8 @@ public final class WithdrawalNotes {
       String[] words = line.split(" ", -1);
       if (line.matches("\\S+ \\S+ \\d{1,18} (NONE|READ|WRITE)")) {
         var left = new Areas.Grant(words[1], Areas.Right.valueOf(words[3]));
-        last.put(List.of(words[0], words[1]), new Withdrawal(words[0], left, Long.parseLong(words[2])));
+        last.put(
+            List.of(words[0], words[1]), new Withdrawal(words[0], left, Long.parseLong(words[2])));
       } else if (!line.isBlank()) {
         throw new IOException(folder.withdrawalsFile() + " has a damaged line: " + line);
       }
@@ -60,7 +61,8 @@ public final class WithdrawalNotes {
   public static void add(List<ClusterFolder> folders, Withdrawal change, AdminClient admin)
       throws IOException {
     long commit = admin.database().history().newest();
-    long serial = admin.describe().scope().areas().named(change.area()).orElseThrow().serialAt(commit);
+    long serial =
+        admin.describe().scope().areas().named(change.area()).orElseThrow().serialAt(commit);
     for (ClusterFolder folder : folders) {
       add(folder, new Withdrawal(change.area(), change.left(), serial));
     }
@@ -71,7 +73,10 @@ public final class WithdrawalNotes {
       Areas.Grant left = withdrawal.left();
       PrivateFiles.append(
           folder.withdrawalsFile(),
-          List.of("%s %s %s %s".formatted(withdrawal.area(), left.group(), withdrawal.throughSerial(), left.right())));
+          List.of(
+              "%s %s %s %s"
+                  .formatted(
+                      withdrawal.area(), left.group(), withdrawal.throughSerial(), left.right())));
     }
   }
 }

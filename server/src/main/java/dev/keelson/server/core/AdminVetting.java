@@ -106,7 +106,8 @@ final class AdminVetting {
     Set<String> own = revokedInLog();
     return own.contains(name)
         || heard.entrySet().stream()
-            .anyMatch(word -> !own.contains(nameOf(word.getKey())) && word.getValue().contains(name));
+            .anyMatch(
+                word -> !own.contains(nameOf(word.getKey())) && word.getValue().contains(name));
   }
 
   /** With no leader, the node cannot tell which of its last entries count. So all of them do. */

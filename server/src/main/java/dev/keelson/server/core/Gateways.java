@@ -1,6 +1,5 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
@@ -28,6 +27,7 @@ import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WriterLoad;
 import java.util.ArrayList;

@@ -150,7 +150,16 @@ public final class NodeCore implements NodeLogic {
                 addresses::follow));
     gateways =
         new Gateways(
-            context, routing, raft, quorumRead, feed, shards, localAdmin, vetting, mirroring, this::status);
+            context,
+            routing,
+            raft,
+            quorumRead,
+            feed,
+            shards,
+            localAdmin,
+            vetting,
+            mirroring,
+            this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(

@@ -1,14 +1,12 @@
 package dev.keelson.server.core;
 
-import dev.keelson.server.ledger.Elections;
-import java.util.LinkedHashSet;
-import java.util.stream.Stream;
 import dev.keelson.server.history.HistoryImage;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.ledger.Elections;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Batch;
@@ -23,9 +21,11 @@ import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped node's disk tells of the database's history, read as its next start would. */

@@ -1,6 +1,5 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
@@ -44,6 +43,7 @@ import dev.keelson.server.support.Period;
 import dev.keelson.server.support.Ticker;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Principal.Role;
 import java.util.Collections;
 import java.util.Iterator;
@@ -492,9 +492,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           when doubt.againstSessionOf(session.link.principal()) instanceof String why ->
           sessions.refuse(session, call, Reason.UNAVAILABLE, "This node " + why);
       case Admin.Vouch _ ->
-          core.ask(
-              ToCore.Vouch::new,
-              reply -> sessions.answer(session, call, reply));
+          core.ask(ToCore.Vouch::new, reply -> sessions.answer(session, call, reply));
       case Admin.OfTakeOver step ->
           core.ask(
               asked -> new ToCore.TakeOver(asked, step),

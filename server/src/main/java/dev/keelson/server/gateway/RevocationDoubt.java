@@ -1,7 +1,7 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Request.Admin;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;

@@ -1,10 +1,10 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.server.wire.Principal;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.WriterLoad;
 import java.util.List;
 

@@ -217,7 +217,8 @@ public final class Feed extends LedgerView implements StateMachine {
 
   @Override
   public Supplier<byte[]> capture() {
-    Image image = new Image(ledger().image(), List.copyOf(unsettled), voterChanges, elections.image());
+    Image image =
+        new Image(ledger().image(), List.copyOf(unsettled), voterChanges, elections.image());
     return () -> CODEC.encode(image);
   }
 

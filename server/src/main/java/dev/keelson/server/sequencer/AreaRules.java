@@ -1,8 +1,8 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Areas.Grant;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Area;
+import dev.keelson.protocol.Areas.Grant;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -56,7 +56,9 @@ final class AreaRules {
     return Reply.DONE;
   }
 
-  /** A rehearsal's grants are its original's or trials, so later withdrawals there must reach them. */
+  /**
+   * A rehearsal's grants are its original's or trials, so later withdrawals there must reach them.
+   */
   private static Grant numbered(Grant asked, Area area, Ledger ledger) {
     Grant old = area.ownGrantOf(asked.group());
     long serial = old.serial();

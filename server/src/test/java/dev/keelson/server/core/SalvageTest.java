@@ -3,7 +3,6 @@ package dev.keelson.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.server.ledger.Elections.Term;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.TxId;
@@ -14,6 +13,7 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.ledger.Elections.Term;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Batch;

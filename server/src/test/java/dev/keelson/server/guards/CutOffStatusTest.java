@@ -3,8 +3,6 @@ package dev.keelson.server.guards;
 import static dev.keelson.server.guards.Client.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
@@ -16,6 +14,8 @@ import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.PollAnswer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node without a leader cannot know who has been revoked, and so withholds its status. */

@@ -114,7 +114,8 @@ public final class AreaCommand {
           throw misuse("%s has no grant of its own in %s. See `area list`".formatted(group, area));
         }
         if (lowers && isAdmin(options)) {
-          WithdrawalNotes.add(notes, change, admin); // First, since the main site may be lost before it answers.
+          WithdrawalNotes.add(
+              notes, change, admin); // First, since the main site may be lost before it answers.
         }
         admin.grant(area, change.left());
         if (isNoted || withdraws) {

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a live database's revocation, withdrawal or renewed grant on to its rehearsals, which keep only what is
- * in their own logs.
+ * Passes a live database's revocation, withdrawal or renewed grant on to its rehearsals, which keep
+ * only what is in their own logs.
  */
 final class Rehearsals {
   private record Probe(String address, Reply.@Nullable OwnLog log) {}

@@ -1,6 +1,5 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.protocol.Request;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.WithdrawalNotes;
@@ -10,6 +9,7 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Withdrawal;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,7 +36,11 @@ final class LostWithdrawals {
    * @param noted these stand, such as one that was made in the rehearsal alone
    */
   static void grantAgain(
-      String leader, AdminClient brief, AdminClient target, List<Withdrawal> noted, PrintWriter out) {
+      String leader,
+      AdminClient brief,
+      AdminClient target,
+      List<Withdrawal> noted,
+      PrintWriter out) {
     Reply.Described database = target.describe();
     Areas own = database.scope().areas();
     List<Request.Admin.Grant> due;

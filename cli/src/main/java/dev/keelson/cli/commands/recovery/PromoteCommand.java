@@ -139,7 +139,9 @@ public final class PromoteCommand extends Subcommand {
               .carryOut(addressesIn(folder, cluster), folder);
           List<Areas.Withdrawal> kept = LostWithdrawals.notesOfTrials(admin);
           mark.promote(
-              keepChanges ? admin.database().read(View::commitNumber) : admin.describe().restoredAt(),
+              keepChanges
+                  ? admin.database().read(View::commitNumber)
+                  : admin.describe().restoredAt(),
               !keepChanges);
           LostWithdrawals.replaceNotes(
               kept,

@@ -1,13 +1,13 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.cli.backup.Original;
-import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.cli.backup.NameClashes;
+import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.commands.recovery.Rivals.Reached;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;

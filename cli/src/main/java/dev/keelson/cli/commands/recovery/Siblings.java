@@ -1,17 +1,17 @@
 package dev.keelson.cli.commands.recovery;
 
 import dev.keelson.cli.backup.Leap;
-import dev.keelson.cli.console.CommandException;
-import dev.keelson.client.KeelsonException;
-import java.security.SecureRandom;
 import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PromotedRestore;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,8 +71,8 @@ final class Siblings {
   }
 
   /**
-   * Moves the rehearsal's commit numbers and new ids past theirs, and notes it in the folders as the
-   * next of them.
+   * Moves the rehearsal's commit numbers and new ids past theirs, and notes it in the folders as
+   * the next of them.
    */
   void followWith(AdminClient rehearsal) throws IOException {
     leapIfBehind(rehearsal);
