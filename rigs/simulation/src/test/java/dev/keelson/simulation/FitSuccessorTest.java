@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,24 +8,10 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A leader that is short of CPU hands over, and one of its two followers has always been sound. */
+/** Which node leads next, when some are slow or catching up. */
 final class FitSuccessorTest {
-  private static final class SlowNodeLeads extends RuntimeException {
-    SlowNodeLeads(Machine node) {
-      super(node + " leads, though it was named slow a moment ago");
-    }
-  }
-
-  private static final class LaggingNodeLeads extends RuntimeException {
-    LaggingNodeLeads(Machine node) {
-      super(node + " leads, though it does not count in its shards");
-    }
-  }
-
   @Test
-  @ExpectedToFail(withExceptions = SlowNodeLeads.class)
   void aNodeThatWasJustSlowIsPassedOver() {
     withEachFollower(
         (scene, unfit) -> {
@@ -34,37 +21,77 @@ final class FitSuccessorTest {
           remedy.run();
           scene.await("recovery", () -> scene.leader().status().slow().isEmpty());
 
-          if (handOver(scene).equals(unfit)) {
-            throw new SlowNodeLeads(unfit);
-          }
+          assertThat(handOver(scene)).isNotEqualTo(unfit);
         });
   }
 
   @Test
-  @ExpectedToFail(withExceptions = LaggingNodeLeads.class)
   void aNodeThatIsStillCopyingItsShardsIsPassedOver() {
     withEachFollower(
         (scene, unfit) -> {
-          User user = scene.connect(scene.leader());
-          unfit.crash();
-          for (int i = 0; i < 200; i++) {
-            byte[] value = new byte[100_000];
-            scene.world.random().nextBytes(value);
-            user.call(db -> db.update(tx -> tx.createApart(value)));
-          }
-          for (Machine peer : scene.cluster.running()) {
-            scene.cluster.network().narrow(peer.id(), unfit.id(), 200_000);
-          }
-          unfit.start();
-          scene.world.run(12 * SECONDS);
+          restartFarBehind(scene, unfit);
 
-          Machine successor = handOver(scene);
-
+          assertThat(handOver(scene)).isNotEqualTo(unfit);
           assertThat(unfit.status().standing().shardsBehind()).isNotEmpty();
-          if (successor.equals(unfit)) {
-            throw new LaggingNodeLeads(unfit);
-          }
         });
+  }
+
+  @Test
+  void aNodeThatIsStillCopyingItsShardsLetsOthersStandFirst() {
+    Scene.onSeeds(
+        8,
+        () -> {
+          Scene scene = new Scene(cluster -> cluster.found(5, 2, 5));
+          Machine unfit = scene.followers().getFirst();
+          restartFarBehind(scene, unfit);
+
+          scene.leader().crash();
+          scene.await("successor", () -> scene.cluster.leader().isPresent());
+
+          assertThat(scene.leader()).isNotEqualTo(unfit);
+          assertThat(unfit.status().standing().shardsBehind()).isNotEmpty();
+        });
+  }
+
+  @Test
+  void theLeadershipDoesNotGoRoundMachinesThatAreAllRobbedInTurn() {
+    Scene scene = new Scene();
+    scene.cluster.makeThreadsAlike();
+    scene.world.run(2 * SECONDS);
+    robEachInTurn(scene, 6);
+    long handovers = scene.total("handovers");
+
+    robEachInTurn(scene, 6);
+
+    assertThat(scene.total("handovers")).isEqualTo(handovers);
+  }
+
+  private static void robEachInTurn(Scene scene, int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      for (Machine robbed : scene.cluster.machines()) {
+        for (int burst = 0; burst < 60; burst++) {
+          robbed.program().freeze();
+          scene.world.run(40 * MILLIS);
+          robbed.program().thaw();
+          scene.world.run(20 * MILLIS);
+        }
+      }
+    }
+  }
+
+  private static void restartFarBehind(Scene scene, Machine unfit) {
+    User user = scene.connect(scene.leader());
+    unfit.crash();
+    for (int i = 0; i < 200; i++) {
+      byte[] value = new byte[100_000];
+      scene.world.random().nextBytes(value);
+      user.call(db -> db.update(tx -> tx.createApart(value)));
+    }
+    for (Machine peer : scene.cluster.running()) {
+      scene.cluster.network().narrow(peer.id(), unfit.id(), 200_000);
+    }
+    unfit.start();
+    scene.world.run(12 * SECONDS);
   }
 
   /** A choice that ignores fitness falls on the unfit one in half of these runs. */

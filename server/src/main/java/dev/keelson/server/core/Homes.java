@@ -43,6 +43,9 @@ final class Homes {
    */
   private static final double CROWDED = 1.5;
 
+  /** A workstation gains less from its home than it would lose at one that is this much fuller. */
+  private static final double FULLER = 1.15;
+
   /** With this many it sends the excess away, as when it was the only one that clients reached. */
   private static final double PILED = 1.8;
 
@@ -219,7 +222,14 @@ final class Homes {
     if (!context.roster().isEmpty()) {
       var bare =
           new PeerMessage.Homes(
-              HomeTable.EMPTY, 0, 0, List.copyOf(roster.members()), List.of(), List.of(), false);
+              HomeTable.EMPTY,
+              0,
+              0,
+              List.copyOf(roster.members()),
+              List.of(),
+              List.of(),
+              false,
+              List.of());
       others.stream()
           .filter(node -> !raft.voters().contains(node))
           .forEach(node -> context.send(node, bare));
@@ -267,8 +277,14 @@ final class Homes {
                     isClosed(heard.node) || (heard.node != context.node() && heard.sessions > most))
             .map(heard -> heard.node)
             .toList();
+    List<Integer> fuller =
+        members().stream()
+            .filter(heard -> heard.sessions > FULLER * to.sessions + FEW_SESSIONS)
+            .map(heard -> heard.node)
+            .toList();
     context.send(
-        to.node, new PeerMessage.Homes(table, emptiest, permille, members, closed, moves, isPiled));
+        to.node,
+        new PeerMessage.Homes(table, emptiest, permille, members, closed, moves, isPiled, fuller));
   }
 
   private List<Heard> members() {

@@ -178,6 +178,7 @@ public final class NodeCore implements NodeLogic {
                 proposals.onLinkDown(other);
               }
             });
+    context.setFitness(outliers::byFitness);
     feed.subscribe(shards);
     feed.subscribe(gateways);
     feed.subscribe(
@@ -247,7 +248,10 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
       case PeerMessage.Preview preview -> gateways.previews.add(preview);
       case PeerMessage.Digest digest -> digests.onDigest(from, digest);
-      case PeerMessage.LoadReport load -> homes.onReport(from, load);
+      case PeerMessage.LoadReport load -> {
+        outliers.onReady(from);
+        homes.onReport(from, load);
+      }
       case PeerMessage.Homes told -> {
         if (from == raft.leader()) {
           homes.onTold(told);
@@ -565,6 +569,7 @@ public final class NodeCore implements NodeLogic {
     if (reporting.isDue(context.now()) || (fill.isFull() && !reportedFull)) {
       reportedFull = fill.isFull();
       announceChanges();
+      context.setCatchingUp(!shards.waiting().isEmpty());
       // While its disk hangs it can store nothing, so the leader should take it for silent.
       if (raft.leader() != 0 && !outliers.isDiskHung()) {
         context.send(raft.leader(), PeerMessage.Running.ofThisBuild(feed.identity()));

@@ -51,7 +51,7 @@ final class SlowGateways {
     int sessions;
     long closedUntilMicros = Long.MIN_VALUE;
 
-    /** Whether half of the nodes are behind, and this one is not. */
+    /** Whether it has room, while half of the nodes are behind or a sound one is full. */
     boolean isNeeded;
   }
 
@@ -78,7 +78,7 @@ final class SlowGateways {
         own.delayMicros() > 0 ? own.delayMicros() - usual : PASSES * (own.lagMicros() - usualLag);
     // Moves add no capacity, and a new session would escape the refusals that end its backlog.
     boolean isOverloaded = usual >= OVERLOAD_MICROS || holdsForHalf(all, LoadReport::limitsUpdates);
-    boolean isLate = !isOverloaded && usual + excess > FACTOR * usual + MARGIN_MICROS;
+    boolean isLate = !isOverloaded && standsOut(usual + excess, usual);
     verdict.lateReports = isLate ? verdict.lateReports + 1 : 0;
     if (verdict.lateReports >= LATE_REPORTS || (isLate && (isOutlier || isSlow(node)))) {
       verdict.quickReportsOwed = QUICK_REPORTS;
@@ -86,7 +86,15 @@ final class SlowGateways {
       verdict.quickReportsOwed--;
     }
     verdict.sessions = own.sessions();
-    verdict.isNeeded = !isBehind(own) && holdsForHalf(all, SlowGateways::isBehind);
+    verdict.isNeeded =
+        !isBehind(own)
+            && (holdsForHalf(all, SlowGateways::isBehind)
+                || all.stream()
+                    .anyMatch(
+                        one ->
+                            one.limitsUpdates()
+                                && one.sessions() > share
+                                && !standsOut(one.delayMicros(), usual)));
 
     int count = (int) Math.ceil(SHED * own.sessions());
     // The cluster saves up for one node's share at most.
@@ -134,6 +142,10 @@ final class SlowGateways {
       verdict.closedUntilMicros =
           Math.min(Math.max(verdict.closedUntilMicros, now) + price, now + LONGEST_CLOSURE_MICROS);
     }
+  }
+
+  private static boolean standsOut(long delayMicros, long usualMicros) {
+    return delayMicros > FACTOR * usualMicros + MARGIN_MICROS;
   }
 
   private static boolean isBehind(LoadReport load) {

@@ -5,11 +5,11 @@ import java.util.Collection;
 /**
  * Decides when a leader hands over because its machine wakes threads late, as a virtual machine
  * does whose host takes its cores. That is far too little to make it an outlier. But each change of
- * a hot object passes the leader twice, one after another, and a hand-over costs only a moment.
+ * a hot object passes the leader twice, one after another.
  */
 final class LateLeader {
   private static final int FACTOR = 3;
-  private static final long MARGIN_MICROS = 750;
+  static final long MARGIN_MICROS = 750;
   private static final long EVIDENCE_MICROS = 1_000_000;
 
   /** Each hand-over within this time of the last quadruples the evidence, in case all are late. */

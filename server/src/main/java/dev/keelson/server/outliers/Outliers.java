@@ -12,6 +12,7 @@ import dev.keelson.server.wire.PeerMessage.Avoid;
 import dev.keelson.server.wire.PeerMessage.Pulse;
 import dev.keelson.server.wire.PeerMessage.SelfReport;
 import dev.keelson.server.wire.Vitals;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +73,7 @@ public final class Outliers {
   private final Prober prober;
   private final Judge judge;
   private final LateLeader lateLeader = new LateLeader();
+  private final Successors successors = new Successors();
 
   /**
    * What the leader has said. A node that leads or stops also keeps what others say of themselves.
@@ -112,6 +114,16 @@ public final class Outliers {
       }
       case SelfReport _, Avoid _ -> {}
     }
+  }
+
+  /** That node has told this leader that it counts in all its groups. */
+  public void onReady(int node) {
+    successors.onReady(node, context.now());
+  }
+
+  /** The fittest to lead comes last. */
+  public Comparator<Integer> byFitness() {
+    return successors.byFitness(context.now());
   }
 
   public void tick() {
@@ -229,16 +241,20 @@ public final class Outliers {
     }
     noteSlowLeader(own);
     if (own != null && hasRefuge()) {
-      raft.handOver();
+      boolean lacksCpu = own.reason() == Reason.CPU;
+      // Its stalls may have a cause that other threads do not see. The mean wait is a part of one.
+      long ownMicros = Math.max(prober.wakeDelayMicros(), own.value() / 4);
+      raft.handOver(node -> !lacksCpu || !successors.isAsStarved(node, ownMicros));
     }
   }
 
   private void handOverIfLate() {
     long ownMicros = prober.wakeDelayMicros();
     Map<Integer, Long> peers = prober.peersWakeDelays();
+    successors.onPulse(peers);
     if (lateLeader.review(
         leads() && !prober.ofPeers().isEmpty(), ownMicros, peers.values(), context.now())) {
-      raft.handOver(node -> LateLeader.isMuchLater(ownMicros, peers.getOrDefault(node, 0L)));
+      raft.handOver(node -> successors.isMuchBetter(node, ownMicros));
       if (!leads()) {
         LOG.info(
             "Node {} hands over, since its machine wakes threads {} us late",
@@ -280,6 +296,9 @@ public final class Outliers {
   }
 
   private void note(Outlier outlier) {
+    if (outlier.reason() != Reason.STOPPING && outlier.reason() != Reason.SILENT) {
+      successors.onSlow(outlier.node(), context.now());
+    }
     reported.put(outlier.node(), new Entry(outlier, context.now() + EXPIRY_MICROS));
   }
 

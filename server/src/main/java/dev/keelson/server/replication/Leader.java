@@ -213,11 +213,11 @@ final class Leader {
   }
 
   /** The voter that is best placed to lead next, or 0. It has been sent the whole log. */
-  int successor(IntPredicate isFit) {
+  int successor(IntPredicate isFit, Comparator<Integer> byFitness) {
     return log.voters().stream()
         .filter(node -> node != context.node() && isInStep(node) && !context.avoids(node))
         .filter(node -> progressOf(node).next > log.lastIndex() && isFit.test(node))
-        .max(Comparator.comparingLong(node -> progressOf(node).match))
+        .max(byFitness.thenComparingLong(node -> progressOf(node).match))
         .orElse(0);
   }
 

@@ -72,6 +72,11 @@ public final class Raft {
   /** How long a slow node lets the others go first, when it hands over or the leader is lost. */
   private static final long DEFERENCE_MICROS = 400_000;
 
+  /**
+   * The same for one that is catching up, as all may be, or once the leader's links have closed.
+   */
+  private static final long BRIEF_DEFERENCE_MICROS = RaftLimits.ELECTION_TIMEOUT_MICROS / 2;
+
   private static final long APPLY_WEIGHT = 256 << 10;
 
   private final CoreContext context;
@@ -347,7 +352,7 @@ public final class Raft {
       return;
     }
     leading.replicate(commitIndex);
-    int successor = leading.successor(isFit);
+    int successor = leading.successor(isFit, context.byFitness());
     if (successor != 0) {
       context.send(successor, new TakeOver(machine.identity(), log.term()));
       context.count(Counter.HANDOVERS);
@@ -542,7 +547,7 @@ public final class Raft {
     if (following != null && following.leader() == node) {
       // If the leader lives, leader stickiness makes the pre-vote fail.
       stickyUntilMicros = Long.MIN_VALUE;
-      campaignIn(AFTER_LINK_DOWN_MICROS);
+      campaignIn(AFTER_LINK_DOWN_MICROS + Math.min(deferenceMicros(), BRIEF_DEFERENCE_MICROS));
     }
   }
 
@@ -847,8 +852,15 @@ public final class Raft {
     hasGivenWay = false;
     long timeout = backoff.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
     stickyUntilMicros = backoff.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
-    campaignIn(timeout + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
+    campaignIn(timeout + deferenceMicros());
     return following;
+  }
+
+  private long deferenceMicros() {
+    if (context.avoids(context.node())) {
+      return DEFERENCE_MICROS;
+    }
+    return context.isCatchingUp() ? BRIEF_DEFERENCE_MICROS : 0;
   }
 
   private void acknowledge(int to, boolean accepted, long index) {

@@ -6,8 +6,10 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The core agent's context, which also has the host and the write-ahead log. */
@@ -26,6 +28,8 @@ public final class CoreContext extends AgentContext {
   private long loggedBytes;
   private long sequencerLagMicros;
   private boolean holdsWritesBack;
+  private boolean isCatchingUp;
+  private Supplier<Comparator<Integer>> fitness = () -> (_, _) -> 0;
   private Set<Integer> roster = Set.of();
 
   public CoreContext(int node, Tuning tuning, Host host) {
@@ -50,6 +54,24 @@ public final class CoreContext extends AgentContext {
 
   public void setHoldsWritesBack(boolean holds) {
     holdsWritesBack = holds;
+  }
+
+  /** Whether a replica of this node does not count yet. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  public void setCatchingUp(boolean isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
+  }
+
+  /** Orders the other nodes so that the fittest to lead comes last. */
+  public Comparator<Integer> byFitness() {
+    return fitness.get();
+  }
+
+  public void setFitness(Supplier<Comparator<Integer>> fitness) {
+    this.fitness = fitness;
   }
 
   /** The few nodes that serve a large cluster's workstations. Empty where all do, or if unknown. */

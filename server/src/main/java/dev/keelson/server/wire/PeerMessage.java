@@ -527,6 +527,8 @@ public sealed interface PeerMessage {
    * @param closed those of them that are slow or crowded, and take no more for now
    * @param moves for each session that the receiver should send away at once, the node to go to
    * @param isPiled whether they go because it has far too many, so that idle ones go too
+   * @param fuller the nodes that have so many more sessions than the receiver that none goes home
+   *     there
    */
   @Tag(16)
   record Homes(
@@ -536,7 +538,8 @@ public sealed interface PeerMessage {
       @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> roster,
       @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> closed,
       @Since(value = FormatVersion.V0_7, droppable = true) List<Integer> moves,
-      @Since(value = FormatVersion.V0_8, droppable = true) boolean isPiled)
+      @Since(value = FormatVersion.V0_8, droppable = true) boolean isPiled,
+      @Since(value = FormatVersion.V0_8, droppable = true) List<Integer> fuller)
       implements PeerMessage {}
 
   /**

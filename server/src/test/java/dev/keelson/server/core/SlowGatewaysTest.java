@@ -72,6 +72,17 @@ class SlowGatewaysTest {
   }
 
   @Test
+  void anEmptiedNodeIsNeededOnceASoundOneIsFull() {
+    set(0, 40, false);
+    run(5);
+    set(0, USUAL_MILLIS, false);
+    set(4, 12, true);
+    run(10);
+
+    assertThat(slow.isResting(0, now)).isFalse();
+  }
+
+  @Test
   void aRobbedNodeThatIsQuickNowAndThenStaysSlow() {
     set(0, 40, false);
     run(5);

@@ -81,6 +81,7 @@ public final class Affinity {
   private long tableEndMicros = Long.MIN_VALUE;
   private List<Integer> roster = List.of();
   private List<Integer> closed = List.of();
+  private List<Integer> fuller = List.of();
   private int referredToLeader;
   private int turn;
   private boolean isBehind;
@@ -159,6 +160,7 @@ public final class Affinity {
     tableEndMicros = context.now() + TABLE_LIFE_MICROS;
     roster = homes.roster();
     closed = homes.closed();
+    fuller = homes.fuller();
     if (homes.isPiled()) {
       shed(
           homes.moves(),
@@ -267,7 +269,7 @@ public final class Affinity {
     if (home == 0 || home == spared) {
       return;
     } else if (context.node() != spared) {
-      if (isOpen(home) && isTurnOf(home, REFERRAL_GAP_MICROS)) {
+      if (isOpen(home) && !fuller.contains(home) && isTurnOf(home, REFERRAL_GAP_MICROS)) {
         refer(writer, home, false);
       }
     } else if (isTurnOf(home, LEADER_GAP_MICROS)) {
