@@ -75,10 +75,10 @@ final class Reservations {
     }
 
     /**
-     * Whether a grant could not be sent until a change of its objects is durable. If so, the task
-     * is run then.
+     * Whether a reader's grant should be put off, for a change that is not durable yet or is about
+     * to be asked for. If so, the task is run after that.
      */
-    default boolean awaitsLog(Runnable task) {
+    default boolean putsOff(Runnable task) {
       return false;
     }
   }
@@ -355,7 +355,7 @@ final class Reservations {
     unexamined.add(own);
   }
 
-  private @Nullable Reservation find(String owner, long id) {
+  @Nullable Reservation find(String owner, long id) {
     return byId.get(id) instanceof Reservation found && found.owner.equals(owner) ? found : null;
   }
 
@@ -440,7 +440,8 @@ final class Reservations {
   /**
    * Has a reader wait although it could be granted, and tells whether it does. It waits for a
    * writer at work, whose acknowledgement it would delay, unless another reader has just done so.
-   * And it waits until the last change is durable, since it could not begin sooner anyway.
+   * And it waits until the last change is durable, since it could not begin sooner anyway, and for
+   * {@link ReturningWriters}.
    */
   private boolean letsChangeGoFirst(Reservation reader, long now) {
     Reservation fellow = index.newestHoldingFellow(reader);
@@ -456,7 +457,7 @@ final class Reservations {
     }
     return reader.sharedOnly
         && (fellow == null || fellow.grantedMicros < now)
-        && reader.waiter.awaitsLog(() -> unexamined.add(reader));
+        && reader.waiter.putsOff(() -> unexamined.add(reader));
   }
 
   /** One that this request waits for by the test, or null. A wait for a slow one is noted. */

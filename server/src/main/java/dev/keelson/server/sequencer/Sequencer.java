@@ -54,6 +54,7 @@ final class Sequencer {
   private final LockLeases leases;
   private final Upgrades upgrades;
   private final HistoryKeeper history;
+  private final ReturningWriters returning = new ReturningWriters();
   private final Period expiring = new Period(50_000);
 
   /** What has come in while the time or the voters were unknown, in order. */
@@ -164,6 +165,7 @@ final class Sequencer {
       }
     }
     deferred.step();
+    context.wakeBy(returning.step(context.now()));
     reservations.step();
     speculative.step();
   }
@@ -279,6 +281,7 @@ final class Sequencer {
 
   private boolean admit(int from, Decide request) {
     Runnable endWait = whileWaiting(request);
+    Reservation turn = reservations.find(request.name(), request.reservation());
     boolean goesAtOnce =
         reservations.admitCommit(
             request.name(),
@@ -290,6 +293,7 @@ final class Sequencer {
               @Override
               public void onOutcome(boolean granted) {
                 endWait.run();
+                expectNextChange(request, turn);
                 onWaited(from, request, granted);
               }
 
@@ -301,8 +305,22 @@ final class Sequencer {
             });
     if (goesAtOnce) {
       endWait.run();
+      expectNextChange(request, turn);
     }
     return goesAtOnce;
+  }
+
+  private void expectNextChange(Decide request, @Nullable Reservation turn) {
+    if (turn != null && turn.turnMicros > 0) {
+      speculative.onceCommitted(
+          () ->
+              returning.onAnswered(
+                  request.commit().id().client(),
+                  ObjectSet.of(request.commit().written()),
+                  turn.askedMicros,
+                  turn.limitMicros,
+                  context.now()));
+    }
   }
 
   private void onWaited(int from, Decide request, boolean granted) {
@@ -324,13 +342,16 @@ final class Sequencer {
       }
 
       @Override
-      public boolean awaitsLog(Runnable task) {
-        return speculative.awaitChangesOf(reserve.shared(), task);
+      public boolean putsOff(Runnable task) {
+        return speculative.awaitChangesOf(reserve.shared(), task) || returning.holdBack(reserve, task);
       }
     };
   }
 
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {
+    if (granted && reserve.defers()) {
+      returning.onGranted(reserve.exclusive());
+    }
     Showing showing = granted ? deferred.show(reserve) : Showing.NOTHING;
     context.count(Counter.DEFERRED_VALUES_SHOWN, showing.writes().size());
     boolean waits =

@@ -359,10 +359,15 @@ final class SpeculativeState {
     } else if (entryThrough(number, 0) instanceof Proposed entry) {
       entry.waiters.add(task);
     } else {
-      waiters.add(task);
+      onceCommitted(task);
       hurry();
     }
     return true;
+  }
+
+  /** Runs the task once the batch that is being filled is committed. */
+  void onceCommitted(Runnable task) {
+    waiters.add(task);
   }
 
   /** The first proposal that reaches this commit number and this batch, or null. */

@@ -57,6 +57,11 @@ final class TurnLimits {
     if (request.isQuickAndOnlyReads()) {
       request.limitMicros = (long) (readersShare * request.limitMicros);
     }
+    if (request.defers && !request.isSlow()) {
+      // When all turns have become long, cutting each short would let no change through.
+      long leastMicros = (long) Math.max(USUAL_HOLDS * writers.hold.value(), GROWTH * overrunMicros);
+      request.limitMicros = Math.max(request.limitMicros, leastMicros);
+    }
     if (turnMicros == 0 || !(request.defers || request.isReader())) {
       return;
     }

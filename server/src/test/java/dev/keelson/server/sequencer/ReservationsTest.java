@@ -492,6 +492,33 @@ class ReservationsTest {
   }
 
   @Test
+  void aWritersTurnIsNotCutShortWhileAllTakeLongerThanTheyAskFor() {
+    for (long writer = 2; writer <= 200; writer += 2) {
+      writeWithLimit(writer, 100);
+      pass(120_000);
+      commit(writer, PLAN);
+    }
+    writeWithLimit(1000, 100);
+    writeWithLimit(2000, 100);
+    pass(120_000);
+    assertThat(granted).endsWith(1000L);
+    pass(200_000);
+    assertThat(granted).endsWith(2000L);
+  }
+
+  @Test
+  void aLateWritersRetryGetsLongerThanItHad() {
+    changePlanInTurnsOfFiveMillis();
+    writeWithLimit(1000, 100);
+    pass(120_000);
+    release(1000);
+    writeWithLimit(1001, 100);
+    writeWithLimit(2000, 100);
+    pass(120_000);
+    assertThat(granted).endsWith(1001L);
+  }
+
+  @Test
   void aReaderThatWouldOutlastAWritersTurnWaitsForIt() {
     changePlanInTurnsOfFiveMillis();
     writeWithTurn(1000, 5_000);
@@ -542,7 +569,7 @@ class ReservationsTest {
           }
 
           @Override
-          public boolean awaitsLog(Runnable task) {
+          public boolean putsOff(Runnable task) {
             return onceDurable.isEmpty() && onceDurable.add(task);
           }
         };
@@ -944,6 +971,17 @@ class ReservationsTest {
         1,
         new Request.Reserve(id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), true),
         turnMicros,
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
+  }
+
+  private void writeWithLimit(long id, long limitMillis) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(
+            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, limitMillis, List.of(), true),
+        0,
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
