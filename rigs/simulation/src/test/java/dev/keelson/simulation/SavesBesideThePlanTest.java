@@ -15,13 +15,17 @@ import dev.keelson.objects.Ref;
 import dev.keelson.objects.Sum;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Program;
+import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,6 +157,43 @@ class SavesBesideThePlanTest {
     List<Reply> grants = scene.repliesTo(Request.Reserve.class, founder.workstation::equals);
     edit.run();
     assertThat(grants).isEmpty();
+  }
+
+  @Test
+  void aLongWaitForItsReservationDoesNotKeepTheNextEditFromReserving() {
+    startChanges();
+    scene.world.run(2 * SECONDS);
+    ObjectEditingSession session = founder.call(db -> Keelson.of(db).edit());
+    Function<Object, Boolean> editAndSave =
+        _ -> {
+          session.edits().forEach(session::discard);
+          session.write("edit", tx -> tx.create(tx.get(plan)));
+          return tryToSave(session);
+        };
+    for (int i = 0; i < 5; i++) {
+      founder.call(editAndSave::apply);
+    }
+    boolean[] hasWaited = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (request instanceof Request.Reserve
+                && connection.workstation().equals(founder.workstation)
+                && !hasWaited[0]) {
+              hasWaited[0] = true;
+              Program leader = scene.leader().program();
+              leader.freeze();
+              scene.world.after(150 * MILLIS, leader::thaw);
+            }
+          }
+        });
+    assertThat(founder.<Boolean>call(editAndSave::apply)).isTrue();
+    assertThat(hasWaited[0]).isTrue();
+
+    List<Reply> grants = scene.repliesTo(Request.Reserve.class, founder.workstation::equals);
+    founder.call(_ -> session.write("edit", tx -> tx.create(tx.get(plan))));
+    assertThat(grants).hasSize(1);
   }
 
   @Test

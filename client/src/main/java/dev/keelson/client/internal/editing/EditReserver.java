@@ -67,7 +67,9 @@ final class EditReserver {
     if (reservation != null || !state.log.isEmpty()) {
       return false;
     }
+    long askedNanos = now();
     state.shared.savePace.takePrediction().ifPresent(nanos -> reserve(ObjectSet.of(id), nanos));
+    beganNanos += now() - askedNanos; // A wait for others says nothing of this program's pace.
     return reservation != null;
   }
 
