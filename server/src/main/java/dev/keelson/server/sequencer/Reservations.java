@@ -455,8 +455,7 @@ final class Reservations {
       block(reader, writer);
       return true;
     }
-    return reader.sharedOnly
-        && (fellow == null || fellow.grantedMicros < now)
+    return (fellow == null || fellow.grantedMicros < now)
         && reader.waiter.putsOff(() -> unexamined.add(reader));
   }
 

@@ -24,7 +24,8 @@ final class ReturningWriters {
 
   private record Writer(long answeredMicros, int returns) {}
 
-  private record Expected(ObjectSet writes, long gapMicros, long endMicros, List<Runnable> readers) {}
+  private record Expected(
+      ObjectSet writes, long gapMicros, long endMicros, List<Runnable> readers) {}
 
   private final Long2ObjectLinkedOpenHashMap<Writer> byClient =
       new Long2ObjectLinkedOpenHashMap<>();

@@ -343,7 +343,8 @@ final class Sequencer {
 
       @Override
       public boolean putsOff(Runnable task) {
-        return speculative.awaitChangesOf(reserve.shared(), task) || returning.holdBack(reserve, task);
+        return speculative.awaitChangesOf(reserve.shared(), task)
+            || returning.holdBack(reserve, task);
       }
     };
   }

@@ -59,7 +59,8 @@ final class TurnLimits {
     }
     if (request.defers && !request.isSlow()) {
       // When all turns have become long, cutting each short would let no change through.
-      long leastMicros = (long) Math.max(USUAL_HOLDS * writers.hold.value(), GROWTH * overrunMicros);
+      long leastMicros =
+          (long) Math.max(USUAL_HOLDS * writers.hold.value(), GROWTH * overrunMicros);
       request.limitMicros = Math.max(request.limitMicros, leastMicros);
     }
     if (turnMicros == 0 || !(request.defers || request.isReader())) {
