@@ -10,4 +10,17 @@ Only an atomic undo keeps the sum right at every commit. That needs a write whic
 **What could be done for indexes.** The first part could bring a deleted index back empty, and each part add the entries of its own objects. That was not built.
 Bringing it back empty without that was turned down: a search would then miss objects silently, where it now throws.
 
+**A second look** found no fix either. It was by reasoning and reading, and nothing was built.
+
+| idea | why it fails |
+|---|---|
+| Send each earlier value as an empty difference from its old version, which the protocol can say | The gateway expands differences before it stages them, so the transaction is as large as before |
+| Record each object's share when the sum is added to | The program need not say. The test deletes 60 drawings and adds -60 once |
+| Mark the sum in the first part, so that reading it throws until the last | That swaps a wrong total for an outage of everybody who reads it, for as long as a stopped undo lies. Clients of 0.7.0 would not know the mark |
+| Lock the sum and the index meanwhile | Locks stop no reader |
+| Return the deleted index whole in the first part | Its entries would lead to objects that are not back |
+| Return each entry with its object, as above | It would work, and is the fix left to try for indexes. An undo would then have to resume from parts of either order, since 0.7.0 may have begun it, and a colleague could put a key in the way midway. It leaves the sum as it is |
+
+A sum is only the case that the library can see. A total that a program keeps in an ordinary object disagrees between the parts just the same. So the whole kind needs the atomic undo: replicas that copy an old version themselves, in staging, recovery, repair and on the mirrors.
+
 **Test.** `LargeUndoTest.everyPartLeavesSumsAndIndexesWhole` is expected to fail.

@@ -21,12 +21,16 @@ These were judged by reasoning.
 
 **Two races closed on the way,** both found by reading. A transaction moves past a change of a bucket of roots if its own names have the same values, so an undo now reads the whole bucket. And a revert read the leaves only after its plan, so a change between the two was seen by value alone. It now reads them first.
 
+**A hole in the first fix,** found by its author. Links were compared by `equals`, and an index compares by order. So work on the key 1.50 did not stop the undo of a removal of 1.5.
+
 **Cost.** Nothing if the leaves and buckets are unwritten since the commit. Otherwise up to a call for each level of the tree and each version of the busiest leaf, shared by up to 512 leaves. Once that has taken as many calls as there are leaves, each is asked for 256 versions at a time: an undo behind 600 writes of its leaf makes under 50 calls.
+On a real node, once each: the undo of 100,000 entries, among which 300 commits had put 30,000 more, made 167 calls. One whose leaf had about 3,000 later versions, and two writers still at work, made 30.
 An undo that used to work after an entry was put back by hand is refused until those writes are undone.
 
 **What nobody can know.** Adding a member that is in the set, or setting a root to its present target, writes nothing. So it is in no undo's way.
 
 **Left as it is.** The undo of a creation still deletes an index whose later entries have all gone, or a sum whose later additions cancel out. That takes no colleague's value away.
 
-**Tests.** `LinkUndoTest` holds random undos against `UndoModel`, which says exactly which are made. `RevertTest.anUndoLeavesAnEntryThatAColleagueHasRemovedAndAddedAgain` and `aRevertSeesLaterWorkOnAKeyThatSplitsHaveMoved`, and `LargeUndoTest.laterWorkIsFoundBeforeAnythingChanges`.
+**Tests.** `LinkUndoTest` holds random undos against `UndoModel`, which says exactly which are made, and `RevertLinksTest` does so for reverts. `RevertTest.anUndoLeavesAnEntryThatAColleagueHasRemovedAndAddedAgain` and `aRevertSeesLaterWorkOnAKeyThatSplitsHaveMoved`, and `LargeUndoTest.laterWorkIsFoundBeforeAnythingChanges`.
 `SessionPropertyTest`, `TablePropertyTest`, the audit and the simulation's oracle went by values alone. They now have the rule both ways: an undo over work in force is a fault, and so is a refusal without it.
+No test forces the two races. On a real node, 1,200 undos raced a colleague who removed a root or a member and set it again. 770 were refused, and the rest committed first.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.testkit.TestDatabase;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +91,17 @@ class LinkUndoTest {
     later.reversed().forEach(db.history()::undo);
     db.history().undo(mistake);
     assertThat(state()).containsOnlyKeys(9000);
+  }
+
+  @Test
+  void aDecimalIsOneKeyHoweverItIsSpelled() {
+    var byWeight = db.update(tx -> tx.createIndex(BigDecimal.class, Part.class));
+    db.write(tx -> byWeight.put(tx, new BigDecimal("1.5"), one));
+    long mistake = db.write(tx -> byWeight.remove(tx, new BigDecimal("1.5")));
+    db.write(tx -> byWeight.put(tx, new BigDecimal("1.50"), one));
+    db.write(tx -> byWeight.remove(tx, new BigDecimal("1.50")));
+
+    assertRefused(mistake, "key 1.5");
   }
 
   @Test

@@ -2,7 +2,11 @@ package dev.keelson.client.internal.undo;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A place that leads to an object: a root, or a key of an index or a set. */
 public sealed interface Link {
@@ -20,6 +24,18 @@ public sealed interface Link {
     @Override
     public long targetIn(View view) {
       return view.get(index.root()) == null ? 0 : new Tree(view, index).get(key);
+    }
+
+    /** As the index compares keys, for which 1.5 is 1.50. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key its && index.equals(its.index) && Node.compare(key, its.key) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(
+          index, key instanceof BigDecimal number ? number.stripTrailingZeros() : key);
     }
   }
 
