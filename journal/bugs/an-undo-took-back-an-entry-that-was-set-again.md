@@ -27,6 +27,9 @@ These were judged by reasoning.
 On a real node, once each: the undo of 100,000 entries, among which 300 commits had put 30,000 more, made 167 calls. One whose leaf had about 3,000 later versions, and two writers still at work, made 30.
 An undo that used to work after an entry was put back by hand is refused until those writes are undone.
 
+An independent model tester found the worst case: many leaves that are all busy. An undo of one key in each of 200 leaves, behind 3,000 commits of 20 other keys each, took 50 s at a round trip of 100 ms, where 0.7.0 takes 2 s.
+Each version of those leaves has to be read. Taking their numbers from the log would let 512 share a call, which was not built.
+
 **What nobody can know.** Adding a member that is in the set, or setting a root to its present target, writes nothing. So it is in no undo's way.
 
 **Left as it is.** The undo of a creation still deletes an index whose later entries have all gone, or a sum whose later additions cancel out. That takes no colleague's value away.
