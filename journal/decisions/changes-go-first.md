@@ -18,7 +18,7 @@ A reader held the plan for 10.0 ms, of which only 2.7 were its workstation's. Th
 With a round trip R and an fsync F:
 
 - **A change takes 3R + F** with no readers: its reservation, its commit and the log. Simulated at a median of 3 ms, that is 14.6 ms.
-- **Changes follow one another at 2R + F.** The next writer may see a value only once it is durable. With full gateways as voters that took 23.4 ms on six servers, so the plan got 41 changes a second, whatever the readers did.
+- **Changes follow one another at 2R + F.** The next writer may see a value only once it is durable. With full gateways as voters that took 23.4 ms on six servers, so the plan got 41 changes a second, whatever the readers did. On starved hosts, with a bare round trip of 4.3/55 ms, two serial writers got 21 a second before these rules and 20 after.
 - **A reader holds for 2.5R + F,** and a change waits for the slowest. It cannot be acknowledged sooner. A read that began after the acknowledgement would see the change without those readers' writes, and so they would have to lose.
 
 So only the third part can be moved, by choosing when readers are granted.
@@ -54,7 +54,7 @@ An editing session also leaves the wait for its reservation out of its own pace.
 | For 30 ms | | 36, 55.6, 87 | 52, 34.7, 113 |
 | For 22 ms, and a seventh lose to neighbours | 39, 51.2, 83 | 40, 49.7, 86 | 49, 33.4, 114 |
 
-**Long readers pay about 30 ms while a serial writer is behind,** and nothing otherwise.
+**Long readers pay about 30 ms while a serial writer is behind.** With 2,000 readers a second at 4.5 ms and 16 writers, all the rules took a change from 53 to 43 ms, and a reader from 59 to 62.
 
 ## On real processes
 
@@ -71,6 +71,23 @@ Five nodes and 100 workstations on eight cores of a quiet machine, with `--round
 | `spiral`, serial | 45.2, 45.2, 46.0 | 39.8, 41.2, 41.0 | 4,080, 3,949, 4,293 | 1,819, 2,441, 2,310 | 225, 219, 239 | 453, 586, 537 |
 
 Attempts and the servers' CPU were level. **The readers' p99 is about a tenth longer.** `spiral` with `--compute-ms 200` was overloaded alike in both builds, and `tool` did not end in time.
+
+The final rules then ran in the same way for 18 s, against the same tree without them. The host starved the first run without them, where three workloads did not end, and a little the first two with them.
+
+| | a change: before | after | the plan's p99: before | after | p99 of updates that read it: before | after |
+|---|---|---|---|---|---|---|
+| `peak-b`, 1,200 a second, `--plan-share 0.8` | 37.0, 30.2, 30.6 | 25.0, 26.4, 24.5 | 97, 72, 66 | 70, 82, 68 | 93, 75, 76 | 83, 86, 81 |
+| The same, serial | 27.3, 27.6 | 24.6, 25.7, 23.2 | 202, 268 | 204, 223, 171 | 200, 230 | **436, 541,** 242 |
+| `spiral`, 200 a second | 49.4, 39.7, 42.4 | 34.1, 32.7, 33.7 | 130, 84, 136 | 86, 87, 93 | 212, 156, 165 | 185, 175, 176 |
+| The same, serial | 44.8, 45.4 | 36.7, 39.0, 31.8 | 3,277, 3,457 | 1,221, 1,319, 598 | 214, 235 | **856, 737, 803** |
+| `--compute-ms 200`, 30 a second | 68.0, 60.4, 61.3 | 60.5, 61.2, 62.2 | 270, 254, 266 | 255, 264, 251 | 3,277, 2,523, 2,703 | 2,851, 2,671, 2,834 |
+| `silent` | 45.7, 45.1 | 38.6, 38.8, 34.9 | 130, 98 | 131, 110, 91 | 193, 172 | 226, 230, 209 |
+| `tool`, serial, on a tiny ship | 53.3, 48.5, 46.0 | 40.7, 42.2, 39.1 | 8,454, 6,390, 5,177 | 2,343, 2,998, 2,007 | overloaded | overloaded |
+
+- **In serial `spiral` the plan now gets all its changes, where it got 44 a second, and the engineers' p99 is over three times as long.** We took that for the better side, since the plan's backlog grew without end.
+- Serial workstations that are nearly always busy turn a few ms into a long queue. That is probably the p99 of serial `peak-b`. Its two bad runs also had a bare round trip of 3.5 to 3.6 ms, against 3.3, so the cause is not settled.
+- Attempts rose by 0.02 to 0.07 in `spiral` and `silent`.
+- `tool`'s 20 workstations shared too small a ship, so their saves queued for 18 s in both builds. Its plan got 47 to 50 changes a second, for 38 to 44. **`tool` at its usual size is not measured.**
 
 On six separate servers both builds ran side by side, each with 20,000 a second of serial `peak-a`, once for 45 s. A change took 22.3 ms before and 19.0 after, and its p99 with the queue 213 and 112. Updates took 17.5/71 and 17.8/74.
 
