@@ -249,8 +249,10 @@ class LongOutageTest {
     sufferOutage(zones);
     List<Machine> second = sites.second();
     second.getFirst().setHistoryCapacity(4 << 10);
-    getsNoHistory = node -> isFar(node) && second.indexOf(node) % 3 == 2;
     sites.mendLink();
+    scene.await("a snapshot", () -> second.stream().anyMatch(this::hasJumped));
+    int group = second.indexOf(second.stream().filter(this::hasJumped).findAny().orElseThrow()) % 3;
+    getsNoHistory = node -> isFar(node) && second.indexOf(node) % 3 != group;
     world.run(60 * SECONDS);
 
     assertThat(takeOverAndEmptyThoseLeftOut().candidate().held().commit())
