@@ -31,4 +31,4 @@ Each of these guards against a leak that the first design on paper had:
 
 **What is left.** If the standby missed the second grant and the original is lost, nobody who is asked knows of it. The right stays away, which is the safe side. So it does if the withdrawal came while the restore was loading.
 
-**Tests.** In `LastingWithdrawalsTest`, from `standbyHasARightThatWasGrantedAgain` to `takeOverLeavesAGrantThatCameAfterTheNote`. Three of the eight guard against the leaks above, and passed before too.
+**Tests.** In `LastingWithdrawalsTest`, from `standbyHasARightThatWasGrantedAgain` to `takeOverLeavesAGrantThatCameAfterTheNote`. Two of the eight guard against the leaks above, and pass without the fix too.

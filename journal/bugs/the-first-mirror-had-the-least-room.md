@@ -8,22 +8,18 @@
 
 **The fix.** The first group is one with about the most room for history: within an eighth of the roomiest, so that equal disks keep their order. If that group cannot hold the history, no other could.
 
-Room changes, and two groups that each take themselves for the first leave no state to take over from. So `CopyOrder` has three guards:
-
-- Each mirror reports its choice, and a group goes only once most of the nodes that are heard name it.
-- A node reports a new room only when that differs by a sixteenth, so the choice does not flicker.
-- A node that has lost room since its last report does not go.
+Room changes, and two groups that each take themselves for the first leave no state to take over from. So each mirror states its room once, when it or another begins to wait, and keeps to that figure while any does. No group goes before all that are heard have stated theirs, and all then choose from the same figures (`CopyOrder`).
 
 | option | why not |
 |---|---|
 | The others wait until a mirror has *all* the history | With the small mirror gone ahead, a second must follow, and the one that keeps the cut is no majority. The site would wait for ever, or be unable to take over |
 | Order by the configured share alone | It needs no agreement, but a disk that data or another program fills has less than its share |
-| All nodes must agree | A link that is cut one way would stop the catch-up |
-| Most of *all* the site's nodes must agree | A site that has lost two of three mirrors could never go on, and so never learn of their replacements |
+| Each node reports its present room and its choice, and a group goes once most name it | [Built first](the-first-mirror-had-the-least-room.diff), and replaced. See below |
 
-**A wrong guess.** That agreement was enough. The test shrinks the room in the instant in which the link returns, and all three still agreed on the old choice. Hence the third guard.
+**Wrong guesses.** That a vote would do. The votes could be older than a loss of room, so a node also had to check its own, and the figures needed damping. With zones even that failed: the small node held back, but its roomy neighbour went, and took the zone along. A vote that may change is also no vote, if room changes faster than reports travel.
+The first tests missed both. One let a second group fetch the history, and so passed on the old code. The other passed without the vote, since its links were too quick. An old test then caught the guess that a group which is copying need not wait for the figures: after a second outage two are.
 
-**The price.** Two fields in a mirror's report. The first group may begin up to 0.4 s later. Beside a mirror of 0.7.0 all go by the old order.
+**The price.** One field in a mirror's report. The first group begins up to 0.4 s later, or 10 s if a mirror is down. Beside a mirror of 0.7.0 all go by the old order.
 
 **What is left.** A group that loses its room *while* it copies is still excused. Nobody can know that when the order is chosen, and by the first row of the table no later choice helps.
 

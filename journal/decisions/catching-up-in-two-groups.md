@@ -17,7 +17,7 @@ Only the first was built. The others were judged by reading.
 
 ## The rule
 
-`CopyOrder` has it. A mirror holds on to a snapshot that it has been sent, and stops answering the leader's appends, so that no other is sent. It takes it once the site could take over at or after that index without it. The first group, which is one with [about the most room for history](../bugs/the-first-mirror-had-the-least-room.md), waits only for most nodes to agree that it is first. A node without room waits even then.
+`CopyOrder` has it. A mirror holds on to a snapshot that it has been sent, and stops answering the leader's appends, so that no other is sent. It takes it once the site could take over at or after that index without it. The first group, which is one with [about the most room for history](../bugs/the-first-mirror-had-the-least-room.md), waits only until all have stated their room. A node without room waits even then.
 
 A take-over needed one change: the nodes that copy may know of later shards, which the last cut lacks. It then leaves them out, and they halt.
 

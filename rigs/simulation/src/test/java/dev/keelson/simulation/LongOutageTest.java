@@ -266,7 +266,7 @@ class LongOutageTest {
     sufferOutage("-,-,-");
     List<Machine> second = sites.second();
     for (Machine one : second) {
-      second.forEach(other -> cluster.network().delay(one.id(), other.id(), 30 * MILLIS));
+      second.forEach(other -> cluster.network().delay(one.id(), other.id(), 400 * MILLIS));
     }
     isStarved = _ -> true;
     sites.mendLink();

@@ -24,21 +24,19 @@ import java.util.stream.IntStream;
  * keeps what it has until the site can do without it.
  *
  * <p>For a while the site has only the history that the first group could keep, so that is one with
- * about the most room for it. Room changes, and two groups must not both go. So each node says
- * which it would choose, and a group goes once most agree.
+ * about the most room for it. Room changes, and two groups must not both go. So each node states
+ * its room once when the first begins to wait, and no group goes before all have.
  */
 final class CopyOrder {
   /** A group that lacks no more than this fraction of the most room is as good as any. */
   private static final int EQUAL_PARTS = 8;
 
-  /** A node's room is said to have changed only by this fraction, so that the choice is steady. */
-  private static final int STEP_PARTS = 16;
+  private static final long UNSAID = -1;
 
   private final int self;
   private final SiteProgress site;
   private final LongSupplier roomBytes;
-  private long room = 1;
-  private int choice;
+  private long room = UNSAID;
 
   CopyOrder(int self, SiteProgress site, LongSupplier roomBytes) {
     this.self = self;
@@ -46,24 +44,14 @@ final class CopyOrder {
     this.roomBytes = roomBytes;
   }
 
-  void review(Topology second) {
-    room = presentRoom();
-    choice = firstGroup(second).stream().findFirst().orElse(0);
-  }
-
-  private long presentRoom() {
-    long bytes = Math.max(1, roomBytes.getAsLong());
-    return Math.abs(bytes - room) > room / STEP_PARTS ? bytes : room;
-  }
-
   /** For {@link MirrorProgress#historyRoom}. */
-  long room() {
+  long roomToReport(boolean waits) {
+    if (!waits && !site.isAnotherWaiting()) {
+      room = UNSAID;
+    } else if (room == UNSAID) {
+      room = Math.max(1, roomBytes.getAsLong());
+    }
     return room;
-  }
-
-  /** For {@link MirrorProgress#first}. */
-  int choice() {
-    return choice;
   }
 
   /** Whether this node may give up its state to get to this index. */
@@ -81,29 +69,17 @@ final class CopyOrder {
     }
     List<Integer> first = firstGroup(second);
     return first.contains(self)
-        ? isAgreed(first, second)
+        ? !tellsRoom(second) || haveAllTold(second)
         : first.stream().allMatch(node -> hasEndedCopy(node, index));
   }
 
-  private boolean isAgreed(List<Integer> first, Topology second) {
-    List<Integer> heard = awaitedIn(second);
-    long agreeing =
-        heard.stream()
-            .filter(
-                node ->
-                    site.fresh(node) instanceof MirrorProgress progress
-                        && first.contains(progress.first()))
-            .count();
-    // They may have agreed before this node lost its room.
-    boolean hasKeptRoom = presentRoom() >= room;
-    return !tellsRoom(second) || (2 * agreeing > heard.size() && hasKeptRoom);
+  private boolean haveAllTold(Topology second) {
+    return awaitedIn(second).stream().allMatch(node -> roomOf(node) > 0);
   }
 
   /** Nodes of release 0.7.0 go by the order alone, and so must all beside them. */
   private boolean tellsRoom(Topology second) {
-    return awaitedIn(second).stream()
-        .noneMatch(
-            node -> site.last(node) instanceof MirrorProgress last && last.historyRoom() == 0);
+    return awaitedIn(second).stream().noneMatch(node -> roomOf(node) == 0);
   }
 
   private List<Integer> awaitedIn(Topology second) {
@@ -113,17 +89,13 @@ final class CopyOrder {
         .toList();
   }
 
-  /** Its nodes share the shards about evenly. One that is yet to be heard may have the most. */
+  /** Its nodes share the shards about evenly. */
   private double roomOf(List<Integer> group) {
-    return group.size()
-        * group.stream()
-            .mapToDouble(
-                node ->
-                    site.last(node) instanceof MirrorProgress progress
-                        ? progress.historyRoom()
-                        : Long.MAX_VALUE)
-            .min()
-            .orElseThrow();
+    return group.size() * group.stream().mapToDouble(this::roomOf).min().orElseThrow();
+  }
+
+  private long roomOf(int node) {
+    return site.last(node) instanceof MirrorProgress progress ? progress.historyRoom() : UNSAID;
   }
 
   private boolean hasEndedCopy(int node, long index) {

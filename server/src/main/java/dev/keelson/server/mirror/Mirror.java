@@ -34,7 +34,6 @@ final class Mirror {
   private final ValueFetcher fetcher;
   private final NeighbourReads neighbours;
   private final Period toLeader = new Period(MirrorLimits.LEADER_REPORT_MICROS);
-  private final Period ordering = new Period(MirrorLimits.IDLE_REPORT_MICROS);
 
   /** The shards of which this disk alone has everything, up to the entry that is held. */
   private final BitSet whole = new BitSet();
@@ -49,7 +48,7 @@ final class Mirror {
   private boolean waitsWithOthers;
 
   private MirrorProgress reported =
-      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false, 0, 0);
+      new MirrorProgress(0, Held.NOTHING, 0, false, true, false, false, 0);
   private long reportedMicros;
   private int reviewedShards;
 
@@ -221,9 +220,6 @@ final class Mirror {
       boolean waits = waits();
       boolean fetches = raft.isWithinLeadersLog() && !waits && !isFull && fetcher.reachesMainSite();
       Held held = held();
-      if (ordering.isDue(context.now())) {
-        order.review(feed.ledger().topology().mirrors());
-      }
       reported =
           new MirrorProgress(
               feed.identity(),
@@ -233,8 +229,7 @@ final class Mirror {
               copies(held),
               waits,
               isFull,
-              order.room(),
-              order.choice());
+              order.roomToReport(waits));
       reportedMicros = context.now();
       site.onProgress(context.node(), reported);
       hasNews = true;

@@ -72,6 +72,15 @@ final class SiteProgress {
     return false;
   }
 
+  boolean isAnotherWaiting() {
+    for (int node : heard.keySet()) {
+      if (node != context.node() && fresh(node) instanceof MirrorProgress other && other.waits()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The node's report, unless that is stale. */
   @Nullable MirrorProgress fresh(int node) {
     return heard.get(node) instanceof Heard last

@@ -443,9 +443,8 @@ public sealed interface PeerMessage {
    * @param copies whether it lacks part of a shard
    * @param waits whether the main site's log or history has left it behind, and it keeps its state
    * @param isFull whether its disk has no room for more
-   * @param historyRoom about how many bytes of history it could keep. 0 only from an earlier
-   *     release
-   * @param first the lowest node of the group that it would have copy first, or 0
+   * @param historyRoom while some mirror waits, how many bytes of history this one could keep when
+   *     that began. Otherwise it is negative, and from an earlier release 0
    */
   @Tag(210)
   @Since(FormatVersion.V0_7)
@@ -457,8 +456,7 @@ public sealed interface PeerMessage {
       boolean copies,
       boolean waits,
       boolean isFull,
-      @Since(value = FormatVersion.V0_8, droppable = true) long historyRoom,
-      @Since(value = FormatVersion.V0_8, droppable = true) int first)
+      @Since(value = FormatVersion.V0_8, droppable = true) long historyRoom)
       implements OfMirrors {}
 
   /**
