@@ -24,3 +24,5 @@ The first tests missed both. One let a second group fetch the history, and so pa
 **What is left.** A group that loses its room *while* it copies is still excused. Nobody can know that when the order is chosen, and by the first row of the table no later choice helps.
 
 **Tests.** In `LongOutageTest`: `aTakeOverKeepsTheHistoryThatOnlyTheFirst...`, `aTakeOverHasTheOutagesHistoryOnce...` and `onlyOneMirrorGoesFirst...`.
+
+Of 150 random runs with two sites on the final rule, seed 20434 failed: a mirror never caught up. It was not waiting for the order. A value of 438 KB had been sent to it over a link that was narrowed to about 3 KB a second, and a simulated message keeps that rate after the link is widened. That fault of the model is known, and is not mended.
