@@ -57,13 +57,13 @@ Longer batches gained most, and did not lengthen the tail. Slower syncs gain a t
 
 ## The rule
 
-[Longer batches cost `peak-a` its limit](../measurements/server-cpu.md#lazy-unless-someone-waits), since a read is little but batches. So they are twice as long, 0.8 to 1.1 ms, only while a node's own workstations send over 1,000 commits a second, and fewer than one read index for 20 commits (`CallMix`).
+[Longer batches cost `peak-a` its limit](../measurements/server-cpu.md#lazy-unless-someone-waits), since a read is little but batches. So they are twice as long, 0.8 to 1.1 ms, only while a node's own workstations send over 1,000 commits a second, and fewer than one read index for 20 commits, and while most commits take under 10 ms at that node (`CallMix`).
 
 - The cluster's rate of commits, which paces the log's entries, says nothing of reads. A mixed load would have paid for it.
 - Quorum reads cannot stand for reads either, since the gateways' probes make hundreds a second.
 - A leader without workstations serves everybody's read indexes and reservations. It stays below 1,000, and keeps its short batches.
 
-Neither number was tuned. The rule itself was switched every 2 s in one run on seven busy cores, with 300 workstations at 4,500 a second, 100 to 400 reads, and right answers:
+None of the numbers was tuned. The rule, still without its 10 ms, was switched every 2 s in one run on seven busy cores, with 300 workstations at 4,500 a second, 100 to 400 reads, and right answers:
 
 | | agents | log | updates' p99 | the plan's |
 |---|---|---|---|---|
@@ -71,6 +71,18 @@ Neither number was tuned. The rule itself was switched every 2 s in one run on s
 | On | 244 | 36 | 57 | 74 |
 
 So both runs gain 15 to 17% of those threads. Other threads took 65 to 72 µs, so a whole node gains about an eighth. **That gives about 2.15 times Valkey by arithmetic, and misses the goal** without a cheaper store.
+
+## Six servers gained nothing
+
+The first rule did not look at the commits' time. Two clusters ran side by side on the same six servers for 40 s, one with it and one without, each at 17,000 a second. The bare round trip was 2.4 ms, with a p99 of 11.
+
+| | servers' cores | batches a second | a commit at a calm gateway | update, p50/p99 | the plan, mean/p99 |
+|---|---|---|---|---|---|
+| Without | 5.79 | 13,200 | 17.5 | 26.9/133 | 32.8/98 |
+| With | 5.80 | 9,500 | 18.7 | 29.3/205 | 39.4/154 |
+
+It is one pair. Only the cluster without the rule had emptied a node that its host robbed, which explains some of the tail and of the CPU. But two serial writers of the plan need under 40 ms, and the limits come before CPU.
+So the rule now asks for quick commits, and is off at those times. **That last condition was not run on separate servers.**
 
 ## What it costs, and what is not known
 

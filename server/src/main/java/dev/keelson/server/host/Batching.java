@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * takes all that has gathered. The interval is what would keep the thread two fifths busy, within
  * bounds, so it grows just when CPU is worth more than latency. An fsync costs about three
  * wake-ups, so the log's interval is three times as long. A read crosses four or five batches, and
- * an update only one or two fsyncs, so the log's may grow much further. Where hardly anybody reads,
- * a batch's bounds are twice as long.
+ * an update only one or two fsyncs, so the log's may grow much further. Where hardly anybody reads
+ * and updates are quick, a batch's bounds are twice as long.
  */
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
@@ -93,9 +93,9 @@ public final class Batching {
     return syncs;
   }
 
-  /** Learns whether the node's work is almost all updates. Any thread may call it. */
-  public void setForUpdates(boolean isForUpdates) {
-    stretch = isForUpdates ? STRETCH_FOR_UPDATES : 1;
+  /** Learns whether the node's work is almost all quick updates. Any thread may call it. */
+  public void setStretched(boolean isStretched) {
+    stretch = isStretched ? STRETCH_FOR_UPDATES : 1;
   }
 
   /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */

@@ -24,12 +24,12 @@ class BatchingTest {
 
   @Test
   void batchesOfUpdatesGatherForTwiceAsLongAndTheLogKeepsItsBound() {
-    batching.setForUpdates(true);
+    batching.setStretched(true);
     assertThat(steadyInterval(batching.batches(), 20)).isEqualTo(800);
     assertThat(steadyInterval(batching.batches(), 500)).isEqualTo(1100);
     assertThat(steadyInterval(batching.syncs(), 500)).isEqualTo(3000);
 
-    batching.setForUpdates(false);
+    batching.setStretched(false);
     assertThat(steadyInterval(batching.batches(), 500)).isEqualTo(550);
   }
 

@@ -281,9 +281,9 @@ public final class Scheduler {
 
   private void sampleCalls(long micros) {
     calls.sample(micros);
-    boolean isForUpdates = calls.isAlmostAllUpdates();
-    main.loop.batching.setForUpdates(isForUpdates);
-    movables.forEach(movable -> movable.own.loop.batching.setForUpdates(isForUpdates));
+    boolean hasTimeToSpare = calls.hasTimeToSpare();
+    main.loop.batching.setStretched(hasTimeToSpare);
+    movables.forEach(movable -> movable.own.loop.batching.setStretched(hasTimeToSpare));
   }
 
   private void balance(long micros, boolean ordersMany, boolean coresAreIdle) {

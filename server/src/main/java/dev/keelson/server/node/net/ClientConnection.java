@@ -53,6 +53,11 @@ final class ClientConnection extends Connection implements ClientLink {
   /** The call that was last refused unread. Any more pieces of it are dropped. */
   private long refusedCall;
 
+  /** The one commit at a time that is being timed, or 0. */
+  private long timedCall;
+
+  private long timedFromNanos;
+
   private boolean arriving;
   private long progressNanos;
 
@@ -115,6 +120,12 @@ final class ClientConnection extends Connection implements ClientLink {
       return;
     }
     releaseCredit(answer.id());
+    if (timedCall != 0 && answer.id() == timedCall) {
+      timedCall = 0;
+      if (answer.reply() instanceof Reply.Committed) {
+        traffic.runner.calls.onCommitted(System.nanoTime() - timedFromNanos);
+      }
+    }
     try {
       send(terms.answers(), answer);
     } catch (NotInVersionException e) {
@@ -283,6 +294,10 @@ final class ClientConnection extends Connection implements ClientLink {
   private void passOn(Call call) {
     intake.holdUntilAnswered(call.id());
     traffic.runner.calls.onCall(call.request());
+    if (timedCall == 0 && call.request() instanceof Request.Commit) {
+      timedCall = call.id();
+      timedFromNanos = System.nanoTime();
+    }
     tell(listener -> listener.onCall(call));
   }
 
