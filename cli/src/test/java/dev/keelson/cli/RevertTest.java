@@ -327,6 +327,45 @@ class RevertTest {
   }
 
   @Test
+  void anUnchangedSaveBringsNoUndoneValueBack() {
+    long plain = ann.raw().update(tx -> tx.create(new byte[] {1}));
+    long mistake =
+        script.write(
+            tx -> {
+              tx.put(parts.get(0), new Part(999, "new"));
+              tx.put(parts.get(1), new Part(999, "new"));
+              tx.raw().put(plain, new byte[] {2});
+            });
+    ann.write(
+        tx -> {
+          parts.subList(0, 2).forEach(part -> tx.put(part, tx.get(part)));
+          tx.raw().put(plain, new byte[] {2});
+        });
+    ann.history().undo(mistake);
+    setStatus(script, parts.get(0), "spoiled");
+    script.write(tx -> tx.put(parts.get(1), new Part(7, "new")));
+    script.raw().write(tx -> tx.put(plain, new byte[] {3}));
+
+    revert("--apply").succeeds();
+
+    assertThat(saved()).containsOnly(new Part(0, "new"));
+    assertThat(ann.raw().<byte[]>read(view -> view.get(plain))).containsExactly(1);
+  }
+
+  @Test
+  void aValueThatAnUnchangedSaveKeptStaysInASecondRevert() {
+    setStatus(script, parts.get(0), "approved");
+    setStatus(ann, parts.get(0), "approved");
+    setStatus(script, parts.get(1), "spoiled");
+    revert("--apply", "--keep-conflicts").succeeds();
+    script.write(tx -> tx.put(parts.get(0), new Part(7, "approved")));
+
+    revert("--apply").succeeds();
+
+    assertThat(saved().getFirst()).isEqualTo(new Part(0, "approved"));
+  }
+
+  @Test
   void aLaterWriteIsAConflictWhateverItsValue() {
     setStatus(script, parts.get(0), "approved");
     setStatus(ann, parts.get(0), "rejected");

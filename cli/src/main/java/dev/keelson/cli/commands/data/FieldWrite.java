@@ -6,6 +6,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.merge.FieldMerge;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** What one commit did to one object. */
 sealed interface FieldWrite {
   long commit();
+
+  boolean isChange();
 
   /**
    * A record's fields.
@@ -33,13 +36,14 @@ sealed interface FieldWrite {
       implements FieldWrite {}
 
   /** A creation, a deletion, or a change of anything but a record's fields. */
-  record Whole(long commit, boolean isCreation, byte @Nullable [] value) implements FieldWrite {}
+  record Whole(long commit, boolean isCreation, byte @Nullable [] value, boolean isChange) implements FieldWrite {}
 
   static FieldWrite of(long commit, Change change) {
     Document before = recordIn(change.before());
     Document after = recordIn(change.after());
     if (before == null || after == null || !before.type().equals(after.type())) {
-      return new Whole(commit, change.before() == null, change.after());
+      boolean isChange = !Arrays.equals(change.before(), change.after());
+      return new Whole(commit, change.before() == null, change.after(), isChange);
     }
     List<String> changed = FieldMerge.differences(before, after);
     Collection<String> names =

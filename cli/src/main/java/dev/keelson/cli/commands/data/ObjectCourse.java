@@ -9,8 +9,11 @@ import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.merge.FieldMerge;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,7 +35,7 @@ final class ObjectCourse {
     List<Fields> standing = new ArrayList<>();
     Set<String> ofAuthor = new HashSet<>();
     boolean isWholeOfAuthor = false;
-    for (FieldWrite write : writes) {
+    for (FieldWrite write : writesAsUndosLeftThem(fates)) {
       Fate fate = fates.apply(write.commit());
       boolean isAuthors = fate == Fate.TAKEN || fate == Fate.UNDONE;
       switch (write) {
@@ -75,6 +78,50 @@ final class ObjectCourse {
         areAllAuthors ? differences : differences.stream().filter(ofAuthor::contains).toList();
     back.forEach(name -> set(now, name, wanted.fields().get(name)));
     return back.isEmpty() ? present : now.encode();
+  }
+
+  /**
+   * A write that changes nothing stops no undo of an earlier one. So it stands for what the commits
+   * out of force have left after it, and not for a value that they took back.
+   */
+  private List<FieldWrite> writesAsUndosLeftThem(LongFunction<Fate> fates) {
+    List<FieldWrite> result = new ArrayList<>();
+    Map<String, Optional<JsonNode>> fieldsLeft = new HashMap<>();
+    Whole wholeLeft = null;
+    for (FieldWrite write : writes.reversed()) {
+      Fate fate = fates.apply(write.commit());
+      if (!write.isChange()) {
+        result.add(asLeftBy(write, fieldsLeft, wholeLeft));
+        continue;
+      }
+      result.add(write);
+      boolean isInForce = fate == Fate.STANDS || fate == Fate.TAKEN;
+      switch (write) {
+        case Fields fields when isInForce -> {
+          fields.values().keySet().forEach(fieldsLeft::remove);
+          wholeLeft = null;
+        }
+        case Whole _ when isInForce -> {
+          fieldsLeft.clear();
+          wholeLeft = null;
+        }
+        case Fields fields -> fields.values().forEach(fieldsLeft::putIfAbsent);
+        case Whole whole -> wholeLeft = wholeLeft == null ? whole : wholeLeft;
+      }
+    }
+    return result.reversed();
+  }
+
+  private static FieldWrite asLeftBy(
+      FieldWrite unchanged, Map<String, Optional<JsonNode>> fieldsLeft, @Nullable Whole wholeLeft) {
+    if (unchanged instanceof Fields fields) {
+      Map<String, Optional<JsonNode>> values = new LinkedHashMap<>(fields.values());
+      values.putAll(fieldsLeft);
+      return new Fields(fields.commit(), fields.type(), values, false, List.of());
+    }
+    return wholeLeft == null
+        ? unchanged
+        : new Whole(unchanged.commit(), false, wholeLeft.value(), false);
   }
 
   /**
