@@ -17,6 +17,9 @@ import dev.keelson.objects.Root;
 import dev.keelson.objects.Table;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -159,6 +162,27 @@ class WorkInAreasTest extends AreaFixture {
         "copy", "catalogue", "old-showcase", "showcase", "--share=catalogue", "--leave-references");
 
     copyShip("--share=showcase", "--leave-references").failsWith("with all its members");
+  }
+
+  record Stock(Map<Ref<Part>, Integer> counts, Set<Ref<Part>> approved, List<Ref<Part>> used) {}
+
+  @Test
+  void articleBesideItsOriginalStopsTheCopyOfASetOrAMap() {
+    Keelson db = shipWithACopiedCatalogue();
+    Ref<Part> old = db.read(view -> view.get(view.root(OLD_CATALOGUE)).loose().getFirst());
+    Ref<Part> copy = db.read(view -> view.get(view.root(CATALOGUE)).loose().getFirst());
+    Consumer<Stock> store =
+        stock -> db.write(tx -> tx.setRoot(Root.of("old-ship", Stock.class), tx.create(stock)));
+
+    store.accept(new Stock(Map.of(old, 3, copy, 2), Set.of(), List.of()));
+    copyShip().failsWith("would become one");
+    store.accept(new Stock(Map.of(), Set.of(old, copy), List.of()));
+    copyShip().failsWith("would become one");
+    store.accept(new Stock(Map.of(old, 5), Set.of(copy), List.of(old, copy)));
+    copyShip().succeeds();
+
+    assertThat(db.<Stock>read(view -> view.get(view.root(Root.of("ship", Stock.class)))))
+        .isEqualTo(new Stock(Map.of(copy, 5), Set.of(copy), List.of(copy, copy)));
   }
 
   private Run copyShip(String... options) {

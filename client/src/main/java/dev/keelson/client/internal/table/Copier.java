@@ -340,9 +340,14 @@ public final class Copier {
     if (Membership.isDefinition(value)) {
       return forms.definitions().decode(value).detached().encode();
     }
-    return graph.sets.contains(id)
-        ? forms.nodes(IndexId.SET).encode(Node.EMPTY, 0)
-        : forms.relink(value, this::copyOf);
+    if (graph.sets.contains(id)) {
+      return forms.nodes(IndexId.SET).encode(Node.EMPTY, 0);
+    } else if (graph.hasReplacedAny() && forms.joinsKeys(value, this::copyOf)) {
+      throw new IllegalArgumentException(
+          "%s#%d has a set or a map with both an object of a shared catalogue and its original, which would become one. Keep only one of them there, and copy again."
+              .formatted(forms.typeOf(value), id));
+    }
+    return forms.relink(value, this::copyOf);
   }
 
   private void fillSets() {

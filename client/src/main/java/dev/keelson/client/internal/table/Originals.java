@@ -92,6 +92,11 @@ final class Originals {
     return whole;
   }
 
+  /** Whether the copy refers to any counterpart in place of its original. */
+  boolean hasReplacedAny() {
+    return replaced.pageCount() > 0;
+  }
+
   /** What the copy refers to for an object that it does not take. */
   long keptFor(long id) {
     return Ids.isValid(id) && replaced.contains(id) ? shared.counterpartOf(id) : id;

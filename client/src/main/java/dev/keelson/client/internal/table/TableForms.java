@@ -31,6 +31,9 @@ public interface TableForms extends StoredForms {
   /** The ids that a value refers to. Plain bytes refer to none. */
   long[] references(byte[] value);
 
+  /** Whether a relink would make two elements of a set equal, or two keys of a map. */
+  boolean joinsKeys(byte[] value, LongUnaryOperator ids);
+
   /** A value with the id in each reference replaced. */
   byte[] relink(byte[] value, LongUnaryOperator ids);
 
