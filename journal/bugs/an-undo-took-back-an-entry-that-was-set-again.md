@@ -23,7 +23,7 @@ These were judged by reasoning.
 
 **A hole in the first fix,** found by its author. Links were compared by `equals`, and an index compares by order. So work on the key 1.50 did not stop the undo of a removal of 1.5.
 
-**Cost.** Nothing if the leaves and buckets are unwritten since the commit. Otherwise up to a call for each level of the tree and each version of the busiest leaf, shared by up to 512 leaves. Once that has taken as many calls as there are leaves, each is asked for 256 versions at a time: an undo behind 600 writes of its leaf makes under 50 calls.
+**Cost.** Nothing if the leaves and buckets are unwritten since the commit. Otherwise up to a call for each level of the tree and each version of the busiest leaf, shared by up to 512 leaves. Once that has taken as many calls as there are leaves, each is asked for up to 256 versions at a time, [if they are few](an-undo-filled-the-heap-with-old-leaves.md): an undo behind 600 writes of its leaf makes under 50 calls.
 On a real node, once each: the undo of 100,000 entries, among which 300 commits had put 30,000 more, made 167 calls. One whose leaf had about 3,000 later versions, and two writers still at work, made 30.
 An undo that used to work after an entry was put back by hand is refused until those writes are undone.
 

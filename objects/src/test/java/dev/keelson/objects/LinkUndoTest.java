@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Later work on a root or an entry is in an undo's way, even if it ends on the commit's value. */
 class LinkUndoTest {
@@ -124,6 +125,25 @@ class LinkUndoTest {
     db.history().undo(mistake);
 
     assertThat(db.raw().stats().requests() - before).isLessThan(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One call brings one version of many leaves, or many versions of one",
+      withExceptions = AssertionError.class)
+  void norDoWritesOfOtherKeysInManyLeaves() {
+    put(1, 5000);
+    int[] keys = IntStream.range(0, 50).map(n -> 100 * n + 10).toArray();
+    long mistake = db.write(tx -> IntStream.of(keys).forEach(key -> index.remove(tx, key)));
+    for (int i = 0; i < 200; i++) {
+      Ref<Part> part = i % 2 == 0 ? other : one;
+      db.write(tx -> IntStream.of(keys).forEach(key -> index.put(tx, key + 1, part)));
+    }
+    long before = db.raw().stats().requests();
+
+    db.history().undo(mistake);
+
+    assertThat(db.raw().stats().requests() - before).isLessThan(100);
   }
 
   /** Single keys are few, so that they are often set again. Runs split and join the leaves. */

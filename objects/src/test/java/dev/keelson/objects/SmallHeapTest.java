@@ -49,6 +49,7 @@ class SmallHeapTest {
         "objectsThatTakeWholeRegionsCountSo",
         "viewsOfThePastShareOneBound",
         "anUndoTakesNoMoreRoomThanItsCommit",
+        "anUndoKeepsFewVersionsOfItsLeaves",
         "aDeletionOfThreeHeapsIsUndone",
         "aCommitsChangesKeepOnlyWhatIsAskedFor",
         "changesThatExceedTheHeapAreAllGiven",
@@ -117,6 +118,35 @@ class SmallHeapTest {
 
     public static void main(String[] args) throws ReflectiveOperationException {
       Workstation.class.getMethod(args[0]).invoke(new Workstation(args[1], Path.of(args[2])));
+    }
+
+    public void anUndoKeepsFewVersionsOfItsLeaves() {
+      int leaves = 40;
+      int keysALeaf = 48;
+      IntFunction<String> key = n -> "%05d".formatted(n) + "-".repeat(100);
+      try (Keelson db = Keelson.connect(options)) {
+        List<Ref<OlderPart>> parts =
+            db.update(tx -> List.of(tx.create(new OlderPart("a")), tx.create(new OlderPart("b"))));
+        var index = db.update(tx -> tx.createIndex(String.class, OlderPart.class));
+        Map<String, Ref<OlderPart>> all = new LinkedHashMap<>();
+        IntStream.range(0, leaves * keysALeaf).forEach(n -> all.put(key.apply(n), parts.get(0)));
+        db.write(tx -> index.putAll(tx, all));
+        List<Long> commits = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+          int place = i == 0 ? 10 : 20;
+          Ref<OlderPart> part = parts.get((i + 1) % 2);
+          commits.add(
+              db.write(
+                  tx ->
+                      IntStream.range(0, leaves)
+                          .forEach(n -> index.put(tx, key.apply(n * keysALeaf + place), part))));
+        }
+
+        db.history().undo(commits.getFirst());
+
+        assertThat(db.<Optional<?>>read(view -> index.get(view, key.apply(10))))
+            .isEqualTo(Optional.of(parts.get(0)));
+      }
     }
 
     public void smallValuesOfLargeObjectsPinNoneOfThem() {

@@ -43,17 +43,20 @@ final class PastNodes {
   /**
    * Afterwards {@link #find} has these, and may have forgotten any others.
    *
-   * @param withOlder whether to spend a call on each for the versions before it
+   * @param mayReadAhead whether it may spend a call on each for the versions before it. It does so
+   *     only if it has room for more of those than the calls would bring by being shared
    */
-  void fetch(Collection<At> wanted, boolean withOlder) {
+  void fetch(Collection<At> wanted, boolean mayReadAhead) {
     if (kept > MOST_KEPT) {
       versions.clear();
       kept = 0;
     }
+    int older = Math.min(OLDER_AT_ONCE, MOST_KEPT / 2 / Math.max(1, wanted.size()));
+    boolean withOlder = mayReadAhead && older > wanted.size();
     PastWrites writes = new PastWrites(reads, (commit, id, before, then) -> add(id, commit, then));
     for (At at : wanted) {
       if (withOlder && find(at) == null) {
-        fetchWithOlder(at);
+        fetchWithOlder(at, older);
       }
       if (find(at) == null) {
         writes.askOnlyAfter(at.commit, at.id);
@@ -62,8 +65,8 @@ final class PastNodes {
     writes.finish();
   }
 
-  private void fetchWithOlder(At at) {
-    Request request = new Request.Versions(at.id, at.commit, OLDER_AT_ONCE);
+  private void fetchWithOlder(At at, int count) {
+    Request request = new Request.Versions(at.id, at.commit, count);
     long through = at.commit;
     for (Version version : reads.call(at.commit, request, Reply.Scanned.class).versions()) {
       Copy copy = Copy.of(version, null);
