@@ -261,7 +261,7 @@ public final class Keelson implements AutoCloseable {
           @Override
           public void readAlong(View view, List<Watch.Change> changes) {
             tables = new WatchedTables();
-            changes.forEach(change -> tables.readFor(view, change.value()));
+            tables.readFor(view, changes);
           }
 
           @Override

@@ -1,9 +1,12 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.View;
+import dev.keelson.client.Watch;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.Ids;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchedTables {
   private final Map<Long, byte[]> definitions = new HashMap<>();
+
+  /** Reads the definitions of these values' tables, and fetches them together. */
+  void readFor(View view, List<Watch.Change> changes) {
+    view.prefetch(
+        changes.stream()
+            .mapToLong(change -> Membership.tableOf(change.value()))
+            .filter(table -> Ids.isValid(table) && BaseView.mayRead(view, table))
+            .distinct()
+            .toArray());
+    changes.forEach(change -> readFor(view, change.value()));
+  }
 
   /** Reads the definition of this value's table, if it has one. */
   void readFor(View view, byte @Nullable [] value) {

@@ -36,7 +36,8 @@ sealed interface FieldWrite {
       implements FieldWrite {}
 
   /** A creation, a deletion, or a change of anything but a record's fields. */
-  record Whole(long commit, boolean isCreation, byte @Nullable [] value, boolean isChange) implements FieldWrite {}
+  record Whole(long commit, boolean isCreation, byte @Nullable [] value, boolean isChange)
+      implements FieldWrite {}
 
   static FieldWrite of(long commit, Change change) {
     Document before = recordIn(change.before());

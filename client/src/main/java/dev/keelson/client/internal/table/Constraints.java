@@ -6,6 +6,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks unique keys and declared references.
@@ -58,15 +60,19 @@ final class Constraints {
     List<TableKey> values = key.split();
     List<KeyField> fields = new ArrayList<>(stored.fields());
     TableKey seen = TableKey.EMPTY;
+    TableKey exact = TableKey.EMPTY;
+    boolean mayHavePeers = false;
     for (int i = 0; i < fields.size(); i++) {
       if (hasTimes(member, fields.get(i)) && values.get(i).decimal() instanceof BigDecimal time) {
         fields.set(i, fields.get(i).inMicroseconds());
         seen = seen.and(KeyField.toMicroseconds(time));
+        mayHavePeers = mayHavePeers || hasOtherTimeInMicrosecond(table, index, exact, time);
       } else {
         seen = seen.followedBy(values.get(i));
       }
+      exact = exact.followedBy(values.get(i));
     }
-    if (!fields.equals(stored.fields())) {
+    if (mayHavePeers) {
       var spec = new IndexSpec(stored.kind(), List.copyOf(fields), stored.restricts());
       refuseOthers(
           KeyQuery.startingWith(reader, table, index, spec, seen),
@@ -75,6 +81,23 @@ final class Constraints {
           member,
           holder -> false);
     }
+  }
+
+  /** Among the keys that begin alike. It passes over those with this very time, however many. */
+  private boolean hasOtherTimeInMicrosecond(
+      long table, StoredIndex index, TableKey prefix, BigDecimal time) {
+    BigDecimal start = KeyField.toMicroseconds(time);
+    KeyRange all =
+        KeyRange.halfOpen(prefix.and(start), prefix.and(start.add(KeyField.MICROSECOND)));
+    KeyRange same = prefix.and(time).extensions();
+    return Stream.of(new KeyRange(all.from(), same.from()), new KeyRange(same.to(), all.to()))
+        .filter(range -> !range.isEmpty())
+        .map(
+            range ->
+                prefix.equals(TableKey.EMPTY)
+                    ? reader.range(table, index, range, true)
+                    : reader.inOneStripe(table, index, range))
+        .anyMatch(entries -> entries.next() != null);
   }
 
   /** Dates are ordered as times are, but have no fractions. */
