@@ -54,28 +54,29 @@ final class FitSuccessorTest {
   }
 
   @Test
-  void theLeadershipDoesNotGoRoundMachinesThatAreAllRobbedInTurn() {
+  void theLeadershipGoesToAMachineThatWasRobbedTooOnlyOnceThatHasLongEnded() {
     Scene scene = new Scene();
     scene.cluster.makeThreadsAlike();
     scene.world.run(2 * SECONDS);
-    robEachInTurn(scene, 6);
-    long handovers = scene.total("handovers");
+    Machine leader = scene.leader();
+    for (int round = 0; round < 10; round++) {
+      scene.followers().forEach(follower -> rob(scene, follower, 3));
+    }
 
-    robEachInTurn(scene, 6);
+    rob(scene, leader, 6);
+    assertThat(scene.leader()).isEqualTo(leader);
 
-    assertThat(scene.total("handovers")).isEqualTo(handovers);
+    rob(scene, leader, 60);
+    assertThat(scene.leader()).isNotEqualTo(leader);
   }
 
-  private static void robEachInTurn(Scene scene, int rounds) {
-    for (int round = 0; round < rounds; round++) {
-      for (Machine robbed : scene.cluster.machines()) {
-        for (int burst = 0; burst < 60; burst++) {
-          robbed.program().freeze();
-          scene.world.run(40 * MILLIS);
-          robbed.program().thaw();
-          scene.world.run(20 * MILLIS);
-        }
-      }
+  /** Takes half of its time, in bursts that are too short to have it named slow. */
+  private static void rob(Scene scene, Machine robbed, int seconds) {
+    for (long end = scene.world.nowMicros() + seconds * SECONDS; scene.world.nowMicros() < end; ) {
+      robbed.program().freeze();
+      scene.world.run(15 * MILLIS);
+      robbed.program().thaw();
+      scene.world.run(15 * MILLIS);
     }
   }
 
