@@ -36,6 +36,9 @@ final class SlowGateways {
   /** A slow node sends this part of its sessions away after each report. */
   private static final double SHED = 1.0 / 4;
 
+  /** A wait that falls to this part from one report to the next is going away. */
+  private static final double RECOVERING = 0.75;
+
   private static final long PRICE_MICROS = 400_000;
   private static final long LONGEST_CLOSURE_MICROS = 120_000_000;
 
@@ -49,6 +52,7 @@ final class SlowGateways {
     int quickReportsOwed;
 
     int sessions;
+    long excessMicros;
     long closedUntilMicros = Long.MIN_VALUE;
 
     /** Whether it has room, while half of the nodes are behind or a sound one is full. */
@@ -85,6 +89,10 @@ final class SlowGateways {
     } else if (isSlow(node)) {
       verdict.quickReportsOwed--;
     }
+    // The last moves have been enough for a node that is working off its backlog.
+    boolean isRecovering =
+        excess >= GatewayLimits.BEHIND_MICROS && excess < RECOVERING * verdict.excessMicros;
+    verdict.excessMicros = excess;
     verdict.sessions = own.sessions();
     verdict.isNeeded =
         !isBehind(own)
@@ -100,7 +108,7 @@ final class SlowGateways {
     // The cluster saves up for one node's share at most.
     boolean isEarned = paidMicros <= now + Math.max(0, share - count) * PRICE_MICROS;
     boolean pays = isEarned || GatewayLimits.isBehind(excess, own.limitsUpdates());
-    return verdict.lateReports >= LATE_REPORTS && pays ? count : 0;
+    return isLate && isSlow(node) && pays && !isRecovering ? count : 0;
   }
 
   /** Forgets all else, and takes these nodes for slow until they have shown otherwise. */

@@ -83,6 +83,17 @@ class SlowGatewaysTest {
   }
 
   @Test
+  void aNodeThatIsWorkingOffItsBacklogKeepsTheRest() {
+    set(0, 400, false);
+    assertThat(run(2)).isPositive();
+
+    for (int millis = 200; millis >= 50; millis /= 2) {
+      set(0, millis, false);
+      assertThat(slow.judge(0, loads.getFirst(), false, loads, now)).isZero();
+    }
+  }
+
+  @Test
   void aRobbedNodeThatIsQuickNowAndThenStaysSlow() {
     set(0, 40, false);
     run(5);

@@ -51,6 +51,9 @@ public final class Affinity {
   /** A session that has not followed its referral may get another after this long. */
   private static final long REPEAT_MICROS = 4_000_000;
 
+  /** Work gets through a backlog in spurts, so a single report of this gateway may show none. */
+  private static final long BEHIND_MEMORY_MICROS = 1_000_000;
+
   /** An older table may name a node that has died, or that now leads. */
   private static final long TABLE_LIFE_MICROS = 2_000_000;
 
@@ -63,6 +66,9 @@ public final class Affinity {
     private int hotWriterCommits;
 
     private long referableMicros = Long.MIN_VALUE;
+
+    /** Whether it was last told to leave, and not just referred. */
+    private boolean isSentAway;
   }
 
   private final AgentContext context;
@@ -84,7 +90,7 @@ public final class Affinity {
   private List<Integer> fuller = List.of();
   private int referredToLeader;
   private int turn;
-  private boolean isBehind;
+  private long behindUntilMicros = Long.MIN_VALUE;
 
   /** {@code index} is that of its gateway among the node's, from 0. */
   public Affinity(
@@ -152,7 +158,9 @@ public final class Affinity {
 
   /** Hears whether this gateway's workstations have lately had a backlog. */
   public void setBehind(boolean isBehind) {
-    this.isBehind = isBehind;
+    if (isBehind) {
+      behindUntilMicros = context.now() + BEHIND_MEMORY_MICROS;
+    }
   }
 
   public void onHomes(PeerMessage.Homes homes, Predicate<Writer> isActive) {
@@ -229,13 +237,15 @@ public final class Affinity {
             moves.subList(
                 moves.size() * index / gateways,
                 Math.ceilDiv(moves.size() * (index + 1), gateways)));
-    long leaving = movable.stream().filter(one -> !isReferable(one)).count();
     // A referral loses no call, but waits for a moment without any, which a backlog never has.
+    boolean isBehind = context.now() < behindUntilMicros;
+    Predicate<Writer> isLeaving = one -> !isReferable(one) && (!isBehind || one.affinity.isSentAway);
+    long leaving = movable.stream().filter(isLeaving).count();
     Function<String, Reply> advice =
         isBehind ? Reply.Leave::new : to -> new Reply.Redirect(to, true);
     for (Writer writer :
         movable.stream()
-            .filter(this::isReferable)
+            .filter(isLeaving.negate())
             .sorted(
                 Comparator.comparingLong((Writer one) -> one.affinity.referableMicros)
                     .thenComparing(one -> homeOf(one) == context.node()))
@@ -323,7 +333,9 @@ public final class Affinity {
             node -> {
               writer.affinity.referableMicros = context.now() + REPEAT_MICROS;
               context.count(kind);
-              writer.tell(advice.apply(node.address()));
+              Reply reply = advice.apply(node.address());
+              writer.affinity.isSentAway = reply instanceof Reply.Leave;
+              writer.tell(reply);
             });
   }
 }
