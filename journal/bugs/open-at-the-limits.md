@@ -7,12 +7,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## Workstations pile onto one node after all have restarted
 
-**Found by** an independent model tester. One node of six got 161 to 300 of 300 workstations, and with 5% updates the spreading stopped. On separate machines it was 2,550 of 3,000, and calls failed.
-
-**Cause.** Every waiting client takes the first node that welcomes it, and `Openings.open` admits any number. `Affinity.onHomes` then refers only sessions without a write for 60 s, and `RecentWrites.homeAwayFrom` needs eight commits.
-A workstation that has written one to seven times is moved by neither.
-
-**Test.** `PiledWorkstationsTest` lets one node answer first. A minute later it still has all 100 workstations. When they only read from then on, it still had 64 after 140 s, so the refill is slow too.
+[Fixed.](workstations-piled-onto-the-first-node.md)
 
 ## A small edit of a large object starves beside a hot object
 
@@ -25,11 +20,7 @@ The whole upload then travels unreserved and loses, and the client does not reme
 
 ## The leadership goes to an unfit node
 
-**Found by** an independent model tester. A leader that lacked CPU passed over a sound follower, for one that had been named slow 5 s before, or that did not count in its shards yet.
-
-**Cause.** `Leader.successor` looks only at the sequencer's log and the present outliers, and `Judge.review` clears a node after 3 s. Nothing asks whether its shards count.
-
-**Tests.** The two of `FitSuccessorTest`. Each makes either follower the unfit one, on up to eight seeds. The unfit one took over in 8 of those 16 runs, in both.
+[Fixed.](the-leadership-went-to-an-unfit-node.md)
 
 ## Many loaders of one table are refused
 

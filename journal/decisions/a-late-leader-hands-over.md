@@ -1,6 +1,6 @@
 # A late leader hands over
 
-**This holds.** It adds one rule to [slow machines](slow-machines.md).
+**This holds.** It adds one rule to [slow machines](slow-machines.md). The successor is [now judged by its last minute](../bugs/the-leadership-went-to-an-unfit-node.md).
 
 ## The problem
 

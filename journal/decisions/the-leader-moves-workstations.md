@@ -1,6 +1,6 @@
 # The leader moves workstations off a slow gateway
 
-**This holds.** Its timed closures [were replaced](#closures-stranded-nodes-that-had-recovered).
+**This holds in part.** [A move now has a price](a-move-has-a-price.md), which replaced its thresholds, its closures and the leader's share.
 
 ## Problem
 

@@ -239,7 +239,8 @@ public final class Affinity {
                 Math.ceilDiv(moves.size() * (index + 1), gateways)));
     // A referral loses no call, but waits for a moment without any, which a backlog never has.
     boolean isBehind = context.now() < behindUntilMicros;
-    Predicate<Writer> isLeaving = one -> !isReferable(one) && (!isBehind || one.affinity.isSentAway);
+    Predicate<Writer> isLeaving =
+        one -> !isReferable(one) && (!isBehind || one.affinity.isSentAway);
     long leaving = movable.stream().filter(isLeaving).count();
     Function<String, Reply> advice =
         isBehind ? Reply.Leave::new : to -> new Reply.Redirect(to, true);
