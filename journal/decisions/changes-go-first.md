@@ -90,6 +90,7 @@ The final rules then ran in the same way for 18 s, against the same tree without
 - `tool`'s 20 workstations shared too small a ship, so their saves queued for 18 s in both builds. Its plan got 47 to 50 changes a second, for 38 to 44. **`tool` at its usual size is not measured.**
 
 On six separate servers both builds ran side by side, each with 20,000 a second of serial `peak-a`, once for 45 s. A change took 22.3 ms before and 19.0 after, and its p99 with the queue 213 and 112. Updates took 17.5/71 and 17.8/74.
+With 17,000 a second of `peak-b` each, once, at a bare round trip of 8.8/46 ms, a change took 89.8 and 82.0, with a p99 of 264 and 285. A reader's grant took 23.9 and 29.6, and updates 45.8/315 and 44.8/311.
 
 ## Why reservations expire in `peak-b`
 
