@@ -45,8 +45,9 @@ public final class IoRateLimiter {
    * For work that can wait. It falls below its rate when the disk is slow to take each step, as one
    * is that others keep busy, or that has used up what it allows in a burst.
    */
-  public static IoRateLimiter yielding(double bytesPerSecond, double haste) {
-    return new IoRateLimiter(bytesPerSecond, YIELDING_SHARE, haste, () -> false);
+  public static IoRateLimiter yielding(
+      double bytesPerSecond, double haste, BooleanSupplier isLifted) {
+    return new IoRateLimiter(bytesPerSecond, YIELDING_SHARE, haste, isLifted);
   }
 
   public boolean isLifted() {

@@ -1,11 +1,12 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.server.node.disk.io.IoRateLimiter;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * How fast merges write, for any thread. Even writes make all extents due at once, on all replicas.
- * So merges go little faster than checkpoints come, which spreads that work over about as long as
- * it took to gather, and leaves the extents due at different times from then on.
+ * So merges go little faster than checkpoints come, which spreads that work over much of the time
+ * that it took to gather, and leaves the extents due at different times from then on.
  */
 final class MergePace {
   private static final double LEAST_BYTES_PER_SECOND = 40e6;
@@ -25,6 +26,7 @@ final class MergePace {
 
   private double storedBytesPerSecond;
   private long storedNanos;
+  private final AtomicLong checkpoints = new AtomicLong();
 
   MergePace(long nowNanos) {
     storedNanos = nowNanos;
@@ -41,6 +43,16 @@ final class MergePace {
   synchronized void onCheckpoint(long bytes, long nowNanos) {
     storedBytesPerSecond = recentBytesPerSecond(nowNanos) + bytes / MEMORY_SECONDS;
     storedNanos = nowNanos;
+    checkpoints.incrementAndGet();
+  }
+
+  /** For a merge that begins at this lag. It stops resting if checkpoints flood in meanwhile. */
+  IoRateLimiter rateLimiter(int lag, double haste, long nowNanos) {
+    long lastTolerated = checkpoints.get() + ObjectStore.TOLERATED_LAG - lag;
+    return IoRateLimiter.yielding(
+        bytesPerSecond(nowNanos),
+        haste,
+        () -> lag < ObjectStore.TOLERATED_LAG && checkpoints.get() > lastTolerated);
   }
 
   /** The rate without haste. */

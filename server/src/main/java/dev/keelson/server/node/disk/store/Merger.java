@@ -297,7 +297,7 @@ final class Merger {
     lag = plan.lag;
     List<List<Place>> made;
     try {
-      made = writer.write(tables.newNumber(), merges, rateLimiter(plan.haste));
+      made = writer.write(tables.newNumber(), merges, rateLimiter(plan));
     } catch (DamagedBlockException e) {
       markStuck(merges, e.page() / Run.EXTENT_PAGES);
       throw e;
@@ -309,10 +309,9 @@ final class Merger {
     return true;
   }
 
-  private IoRateLimiter rateLimiter(double haste) {
-    return IoRateLimiter.yielding(
-        pace.bytesPerSecond(System.nanoTime()),
-        haste + (reclaiming ? MergePace.RECLAIMING_HASTE : 0));
+  private IoRateLimiter rateLimiter(Plan plan) {
+    double haste = plan.haste + (reclaiming ? MergePace.RECLAIMING_HASTE : 0);
+    return pace.rateLimiter(plan.lag, haste, System.nanoTime());
   }
 
   /** Also brings up to date what the data and the snapshots are known to take. */

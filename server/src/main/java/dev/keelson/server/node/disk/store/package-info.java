@@ -8,8 +8,8 @@
  * page's slot mask and highest commit number. Merges go an extent at a time, so they need little
  * room. They stay within a <i>tier</i>, the runs between two snapshots, so they never change what a
  * snapshot shows. They rewrite an object up to three times, and keep waste down to a fifth as the
- * disk fills. When they fall behind, each checkpoint waits for a share of merging that rises with
- * the lag.
+ * disk fills. They go little faster than checkpoints come: see {@link MergePace}. When they fall
+ * far behind, each checkpoint waits for a share of merging that rises with the lag.
  *
  * <p>A deleted id is kept with its commit number, so that a cached copy of any age is found to be
  * stale. Copying a shard copies those ids too.

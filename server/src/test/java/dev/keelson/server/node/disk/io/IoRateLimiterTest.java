@@ -10,20 +10,24 @@ class IoRateLimiterTest {
 
   @Test
   void workThatYieldsLeavesMostOfASlowDisksTimeToOthers() {
-    IoRateLimiter calm = IoRateLimiter.yielding(50e6, 0);
+    IoRateLimiter calm = yielding(0);
     assertThat(calm.stepNanos(MB, MILLI)).isEqualTo(20 * MILLI);
     assertThat(calm.stepNanos(MB, 10 * MILLI)).isEqualTo(80 * MILLI);
   }
 
   @Test
   void aPauseOfTheDiskIsNotFollowedByALongRest() {
-    assertThat(IoRateLimiter.yielding(50e6, 0).stepNanos(MB, 1000 * MILLI)).isLessThan(500 * MILLI);
+    assertThat(yielding(0).stepNanos(MB, 1000 * MILLI)).isLessThan(500 * MILLI);
   }
 
   @Test
   void nothingYieldsAtFullHaste() {
-    IoRateLimiter hasty = IoRateLimiter.yielding(50e6, IoRateLimiter.FULL_HASTE);
+    IoRateLimiter hasty = yielding(IoRateLimiter.FULL_HASTE);
     assertThat(hasty.stepNanos(MB, MILLI)).isLessThan(MILLI);
     assertThat(hasty.stepNanos(MB, 10 * MILLI)).isLessThan(10 * MILLI);
+  }
+
+  private static IoRateLimiter yielding(int haste) {
+    return IoRateLimiter.yielding(50e6, haste, () -> false);
   }
 }

@@ -26,6 +26,17 @@ class MergePaceTest {
   }
 
   @Test
+  void aCalmMergeStopsRestingOnceAFloodHasUsedUpTheToleratedLag() {
+    MergePace pace = new MergePace(0);
+    IoRateLimiter limiter = pace.rateLimiter(1, MergePace.hasteFor(1), 0);
+    for (int lag = 1; lag <= ObjectStore.TOLERATED_LAG; lag++) {
+      assertThat(limiter.isLifted()).isFalse();
+      pace.onCheckpoint(1, 0);
+    }
+    assertThat(limiter.isLifted()).isTrue();
+  }
+
+  @Test
   void noCheckpointWaitsForAMergeThatRests() {
     assertThat(MergePace.hasteFor(ObjectStore.TOLERATED_LAG))
         .isGreaterThanOrEqualTo(IoRateLimiter.FULL_HASTE);
