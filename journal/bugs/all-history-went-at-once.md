@@ -20,7 +20,7 @@ Three more ways to lose more than was needed were found by reading.
 - A span of deletions counted only its tiny file towards the room that was needed, and the store frees the rest only with its next merges. So later spans went too. It now counts in full, and `PendingRoom` remembers it for a minute, unless writes wait.
 - A disk that another program had crammed dropped everything, though it stayed full. It now drops half a margin at a time, which is what the node needs to work.
 
-**Cost.** A history of over 16 MiB has four to eight spans from the start. Before, it had them only once it neared its share or its days. So a young database has the store's extra tiers earlier, and what that costs reads was not measured.
+**Cost.** A history of over 16 MiB has four to eight spans from the start. Before, it had them only once it neared its share or its days. So a young database has the store's extra tiers earlier, which [doubles the blocks of a busy page and halves the merging](../decisions/smooth-background-writes.md#what-the-spans-of-a-young-history-cost).
 A drop may take a quarter of the history more than it needs, or 4 MiB of a smaller one.
 Deletions from a store that is smaller than a quarter of the history's room are not weighed. If that room is then taken at a stroke, they count only as their files.
 

@@ -1,6 +1,6 @@
 # The store
 
-The store was RocksDB up to `0315200`. Since `aa73225` it is a small log-structured merge store of our own, in `node.disk`.
+The store was RocksDB up to `0315200`. Since `aa73225` it is a small log-structured merge store of our own, in `node.disk`. Its merges are now [paced differently](smooth-background-writes.md).
 
 ## The problem
 
