@@ -222,15 +222,20 @@ final class Reservation {
     return state == State.HELD && now >= expiryMicros();
   }
 
-  /** This one if it is slow, or else a slow one just ahead of it in its queue, or null. */
+  /**
+   * This one if it is slow, or else a slow one just ahead of it in its queue, or null. A slow
+   * commit is itself only waiting, so the slow holder that it waits for counts first.
+   */
   @Nullable Reservation slowOneAhead() {
+    Reservation committing = null;
     Reservation ahead = this;
     for (int steps = 0; ahead != null && steps < LOOK_AHEAD; steps++, ahead = ahead.blocker) {
-      if (ahead.isSlow()) {
+      if (ahead.isSlow() && !ahead.isCommitting()) {
         return ahead;
       }
+      committing = committing == null && ahead.isSlow() ? ahead : committing;
     }
-    return null;
+    return committing;
   }
 
   /** Of an unplaced reader, whether it must let another reader that it clashes with end first. */

@@ -291,6 +291,18 @@ class ReservationsTest {
   }
 
   @Test
+  void aSlowReaderGivesWayAsSoonToAQuickChangeThatWaitsBehindASlowOne() {
+    readSlowly(1);
+    writeSlowly(2, true);
+    commit(2, PLAN);
+    changePlan(3, 1);
+    pass(149_000);
+    assertThat(committed).isEmpty();
+    pass(1_000);
+    assertThat(committed).containsExactly(2L, 3L);
+  }
+
+  @Test
   void slowRequestsLeaveRoomForQuickOnes() {
     LongStream.rangeClosed(1, SequencerLimits.MAX_RESERVATIONS)
         .forEach(id -> reserveSlowly(id, ObjectSet.EMPTY, ObjectSet.of(apart(id)), NO_LIMIT));
