@@ -25,4 +25,4 @@ The first tests missed both. One let a second group fetch the history, and so pa
 
 **Tests.** In `LongOutageTest`: `aTakeOverKeepsTheHistoryThatOnlyTheFirst...`, `aTakeOverHasTheOutagesHistoryOnce...` and `onlyOneMirrorGoesFirst...`.
 
-Of 150 random runs with two sites on the final rule, seed 20434 failed: a mirror never caught up. It was not waiting for the order. A value of 438 KB had been sent to it over a link that was narrowed to about 3 KB a second, and a simulated message keeps that rate after the link is widened. That fault of the model is known, and is not mended.
+Of 150 random runs with two sites on the final rule, seed 20434 failed: a mirror never caught up. It was not waiting for the order. A value of 438 KB had been sent to it over a link that was narrowed to about 3 KB a second, and a simulated message kept that rate for minutes after the link was widened. Seed 3874 failed in the same way, with 519 KB. That fault of the model was known. It is now mended for the link between the sites (`Network.widen`), and no limit or seed changed. Other links that are narrowed still have it.

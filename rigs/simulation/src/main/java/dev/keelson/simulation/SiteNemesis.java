@@ -292,7 +292,7 @@ final class SiteNemesis {
       }
       case NARROW_LINK -> {
         sites.narrowLink(world.spread(2 << 10, 1 << 20));
-        later(() -> sites.narrowLink(0));
+        later(sites::widenLink);
       }
     }
   }

@@ -82,7 +82,10 @@ final class TwoSites {
     acrossTheLink(cluster.network()::mend);
   }
 
-  /** With 0 it is wide again. */
+  void widenLink() {
+    acrossTheLink(cluster.network()::widen);
+  }
+
   void narrowLink(long bytesPerSecond) {
     acrossTheLink((from, to) -> cluster.network().narrow(from, to, bytesPerSecond));
   }
