@@ -84,6 +84,9 @@ The first rule did not look at the commits' time. Two clusters ran side by side 
 It is one pair. Only the cluster without the rule had emptied a node that its host robbed, which explains some of the tail and of the CPU. But two serial writers of the plan need under 40 ms, and the limits come before CPU.
 So the rule now asks for quick commits, and is off at those times. **That last condition was not run on separate servers.**
 
+The final rule was switched on one machine again, at 3,900 a second with 64 to 128 reads. Agents and log took 282 µs against 323. The median second's p99 was 16 ms against 15, and the plan's 24 against 20. The worst second's was 156 against 61.
+Three heavier runs before it shared their cores, and had backlogs of 18 to 80 s in both settings. They show nothing. All four had right answers.
+
 ## What it costs, and what is not known
 
 - By arithmetic an update waits about 0.25 ms longer in each batch that it crosses, and so do the few reads beside it. The medians were not measured apart.
