@@ -101,7 +101,7 @@ public final class AgentRunner {
     flush = task;
   }
 
-  /** Says when its sockets are to be left unread, if it has a thread to itself. */
+  /** Says when its sockets are to be left unread, unless it is on the core's thread. */
   public void pauseWhile(BooleanSupplier backedUp) {
     this.backedUp = backedUp;
   }

@@ -140,7 +140,7 @@ final class Loop {
   /** Reads the sockets, or waits if there is nothing to do. Returns when the work began. */
   private long poll() {
     long startMicros = clock.nowMicros();
-    if (runners.size() == 1 && runners.getFirst().isBackedUp()) {
+    if (isBackedUp()) {
       LockSupport.parkNanos(BACKED_UP_NANOS);
       return startMicros;
     } else if (io.runNow() > 0 || nanosUntilWork() <= 0) {
@@ -154,6 +154,18 @@ final class Loop {
     }
     blocking = false;
     return clock.nowMicros();
+  }
+
+  /** Never with the core, whose own turns are what relieves the others. */
+  private boolean isBackedUp() {
+    boolean isBackedUp = false;
+    for (AgentRunner runner : runners) {
+      if (runner.kind == AgentRunner.Kind.CORE) {
+        return false;
+      }
+      isBackedUp |= runner.isBackedUp();
+    }
+    return isBackedUp;
   }
 
   private long nanosUntilWork() {

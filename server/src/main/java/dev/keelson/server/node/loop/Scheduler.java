@@ -9,7 +9,6 @@ import io.netty.channel.IoHandlerFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -19,46 +18,18 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Puts a node's agents on as few threads as its load allows.
- *
- * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
- * the main thread, which the core never leaves. While that thread has no time to rest, one gateway
- * after another moves to a thread of its own, sockets and all, then the connections with other
- * nodes do, and last the sequencer. Each moves back once it would have fitted for a second. A
- * thread that is busy only because it gets little CPU stays as it is, unless cores are idle. Then
- * it is the host of a virtual machine that takes its time, and more threads get more.
- *
- * <p>Every transaction waits for the leader's core. Updates that queue there during a pause doom
- * one another, so it needs slack to catch up. A leader with many commits and idle cores therefore
- * moves its sockets away sooner, once the main thread is half busy, and its sequencer soon after.
+ * Runs a node's agents on its threads, measures those, and moves each agent, sockets and all, to
+ * where {@link Placements} wants it.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
 
-  /** The share of its time that a full thread spends in its iterations. */
-  private static final double FULL_ABOVE = 0.85;
-
-  // Shares of a core. Threads that are put together need a quarter less than they did apart, which
-  // keeps a gateway from going back and forth.
-  private static final double STARVED_BELOW = 0.6;
-  private static final double GATHER_BELOW = 0.9;
-
-  /**
-   * The same for all but gateways. They left a core that was full without clients, so it needs
-   * slack.
-   */
-  private static final double GATHER_REST_BELOW = 0.6;
-
-  // The same for a leader that keeps slack.
-  private static final double LEADER_SPREAD_ABOVE = 0.55;
-  private static final double SEQUENCER_SPREAD_ABOVE = 0.7;
-  private static final double LEADER_GATHER_BELOW = 0.55;
-
   /** With fewer, a backlog is mostly reads, which cost less each the more of them wait. */
   private static final double MANY_COMMITS_A_SECOND = 4000;
 
-  private static final int SAMPLES_TO_SPREAD = 3;
-  private static final int SAMPLES_TO_GATHER = 10;
+  /** The rate of commits is averaged over about this many samples. */
+  private static final int RATE_SAMPLES = 10;
+
   private static final int CORES_PER_PEER_RUNNER = 4;
   private static final int MAX_PEER_RUNNERS = 3;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -70,32 +41,26 @@ public final class Scheduler {
     long busyMicros;
     double cpuShare;
 
-    /** What it needed. While cores are idle, that includes the time that was taken from it. */
-    double load;
-
-    /** The share of the last sample that it spent in its iterations, with or without a core. */
-    double busyShare;
-
-    /** Whether its runner is to go back to the main thread. */
-    volatile boolean recalled;
-
     Metered(Loop loop) {
       this.loop = loop;
     }
 
-    void sample(long micros, boolean coresAreIdle) {
+    /**
+     * While cores are idle, a thread's load includes the time that was taken from it. It is then
+     * the host of a virtual machine that takes it, and more threads get more.
+     */
+    void sample(Placements.Place place, long micros, boolean coresAreIdle) {
       long now = THREADS.getThreadCpuTime(loop.thread.threadId());
       long busy = loop.busyMicros;
-      busyShare = (busy - busyMicros) / (double) micros;
       cpuShare = (now - cpuNanos) / (1000.0 * micros);
-      load = Math.max(cpuShare, coresAreIdle ? busyShare : 0);
+      place.busyShare = (busy - busyMicros) / (double) micros;
+      place.load = Math.max(cpuShare, coresAreIdle ? place.busyShare : 0);
       busyMicros = busy;
       cpuNanos = now;
     }
   }
 
-  /** A runner other than the core's, and the thread that it has when it is not on the main one. */
-  private record Movable(AgentRunner runner, Metered own) {}
+  private record Movable(AgentRunner runner, Placements.Movable wanted) {}
 
   private final Clock clock = new Clock();
   private final CallMix calls = new CallMix();
@@ -108,17 +73,17 @@ public final class Scheduler {
   private final List<AgentRunner> peerRunners;
   private final List<AgentRunner> gateways = new ArrayList<>();
 
-  /** The last is the first to leave the main thread. */
+  private final Placements placements = new Placements();
   private final List<Movable> movables = new ArrayList<>();
+
+  /** The threads other than the main one, in the order of their places. */
+  private final List<Metered> sides = new ArrayList<>();
 
   private final LongPredicate coresAreIdleAt;
   private volatile boolean stopping;
   private long sampledMicros;
   private long sampledCommitNumber;
   private double commitsASecond;
-  private int fullSamples;
-  private int roomySamples;
-  private long moves;
 
   /**
    * The main thread must call {@link #run} and {@link #stop}. {@code halt} hears the others die.
@@ -177,9 +142,9 @@ public final class Scheduler {
    * applied the log. Both are asked on the main thread.
    */
   public void run(BooleanSupplier running, BooleanSupplier leading, LongSupplier commitNumber) {
-    movables.forEach(movable -> movable.own.loop.thread.start());
+    sides.forEach(side -> side.loop.thread.start());
     while (running.getAsBoolean()) {
-      main.loop.iterate();
+      iterate(main.loop);
       long now = clock.nowMicros();
       if (now - sampledMicros >= SAMPLE_MICROS) {
         sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
@@ -207,12 +172,12 @@ public final class Scheduler {
       return;
     }
     stopping = true;
-    for (Movable movable : movables) {
-      Thread thread = movable.own.loop.thread;
+    for (Metered side : sides) {
+      Thread thread = side.loop.thread;
       if (thread.getState() == Thread.State.NEW) {
         thread.start(); // Only it can free its loop.
       }
-      movable.own.loop.execute(() -> {});
+      side.loop.execute(() -> {});
       Threads.joinUninterruptibly(thread);
     }
     main.loop.stop();
@@ -230,39 +195,36 @@ public final class Scheduler {
   public List<Measure> counters() {
     long iterations = main.loop.iterations;
     long slow = main.loop.slowIterations;
-    for (Movable movable : movables) {
-      iterations += movable.own.loop.iterations;
-      slow += movable.own.loop.slowIterations;
+    for (Metered side : sides) {
+      iterations += side.loop.iterations;
+      slow += side.loop.slowIterations;
     }
     return List.of(
         HostCounter.CORE_THREAD_CPU_MICROS.of(main.cpuNanos / 1000),
         HostCounter.LOOP_TURNS.of(iterations),
         HostCounter.LOOP_SLOW_TURNS.of(slow),
-        HostCounter.GATEWAY_MOVES.of(moves));
+        HostCounter.GATEWAY_MOVES.of(placements.moves()));
   }
 
   public List<Measure> gauges() {
-    return List.of(Gauge.AGENT_THREADS.of(1 + movables.stream().filter(this::isApart).count()));
+    return List.of(Gauge.AGENT_THREADS.of(placements.used().size()));
   }
 
   private AgentRunner addMovable(AgentRunner.Kind kind, String name) {
-    int index = movables.size();
+    int index = sides.size();
     Thread thread =
-        Background.rootThread(name, halt).daemon().unstarted(() -> serve(movables.get(index)));
+        Background.rootThread(name, halt).daemon().unstarted(() -> serve(sides.get(index).loop));
+    sides.add(new Metered(new Loop(thread, clock, handlers)));
     AgentRunner runner = new AgentRunner(kind, clock, calls, main.loop);
     main.loop.add(runner);
-    movables.add(new Movable(runner, new Metered(new Loop(thread, clock, handlers))));
+    movables.add(new Movable(runner, placements.add(kind)));
     return runner;
   }
 
-  private void serve(Movable movable) {
-    Loop loop = movable.own.loop;
+  private void serve(Loop loop) {
     try {
       while (!stopping) {
-        loop.iterate();
-        if (movable.own.recalled && loop.has(movable.runner)) {
-          movable.runner.moveTo(main.loop);
-        }
+        iterate(loop);
       }
     } catch (Throwable e) {
       halt.accept(e);
@@ -271,87 +233,48 @@ public final class Scheduler {
     }
   }
 
+  /** Only the thread that has a runner can send it on. */
+  private void iterate(Loop loop) {
+    loop.iterate();
+    for (Movable movable : movables) {
+      Loop wanted = threadOf(movable.wanted.place()).loop;
+      if (!wanted.equals(loop) && loop.has(movable.runner)) {
+        movable.runner.moveTo(wanted);
+      }
+    }
+  }
+
+  private Metered threadOf(Placements.Place place) {
+    return place.number == 0 ? main : sides.get(place.number - 1);
+  }
+
   /** The rate falls slowly, since slack matters most just after a pause. */
   private void sampleCommits(long commitNumber, long micros) {
     double rate = 1e6 * (commitNumber - sampledCommitNumber) / micros;
     sampledCommitNumber = commitNumber;
     commitsASecond +=
-        (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
+        (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / RATE_SAMPLES;
   }
 
   private void sampleCalls(long micros) {
     calls.sample(micros);
     boolean hasTimeToSpare = calls.hasTimeToSpare();
     main.loop.batching.setStretched(hasTimeToSpare);
-    movables.forEach(movable -> movable.own.loop.batching.setStretched(hasTimeToSpare));
+    sides.forEach(side -> side.loop.batching.setStretched(hasTimeToSpare));
   }
 
   private void balance(long micros, boolean ordersMany, boolean coresAreIdle) {
-    boolean keepsSlack = ordersMany && coresAreIdle;
-    main.sample(micros, coresAreIdle);
-    List<Movable> apart = movables.stream().filter(this::isApart).toList();
-    apart.forEach(movable -> movable.own.sample(micros, coresAreIdle));
-    Movable idlest =
-        apart.stream()
-            .filter(movable -> threading == Threading.RESTLESS || fits(movable, keepsSlack))
-            .min(Comparator.comparingDouble(movable -> movable.own.load))
-            .orElse(null);
-    boolean full = main.busyShare > FULL_ABOVE && main.load > STARVED_BELOW;
-    boolean lacksSlack =
-        keepsSlack && main.load > (mainHasSockets() ? LEADER_SPREAD_ABOVE : SEQUENCER_SPREAD_ABOVE);
-    fullSamples = full || lacksSlack ? fullSamples + 1 : 0;
-    roomySamples = idlest != null ? roomySamples + 1 : 0;
-    boolean spread =
-        switch (threading) {
-          case ADAPTIVE -> fullSamples >= SAMPLES_TO_SPREAD;
-          case SHARED -> false;
-          case DEDICATED -> true;
-          case RESTLESS -> ThreadLocalRandom.current().nextBoolean();
-        };
-    boolean gather =
-        threading == Threading.ADAPTIVE
-            ? roomySamples >= SAMPLES_TO_GATHER
-            : threading == Threading.RESTLESS;
-    if (spread) {
-      movables.reversed().stream()
-          .filter(movable -> main.loop.has(movable.runner))
-          .filter(_ -> threading != Threading.RESTLESS || ThreadLocalRandom.current().nextBoolean())
-          .findFirst()
-          .ifPresent(this::spread);
-    } else if (gather && idlest != null) {
-      idlest.own.recalled = true;
-      idlest.own.loop.execute(() -> {});
-      onMoved();
+    List<Placements.Place> used = placements.used();
+    used.forEach(place -> threadOf(place).sample(place, micros, coresAreIdle));
+    long moves = placements.moves();
+    switch (threading) {
+      case ADAPTIVE -> placements.adapt(ordersMany && coresAreIdle);
+      case SHARED -> {}
+      case DEDICATED -> placements.separate();
+      case RESTLESS -> placements.stir(ThreadLocalRandom.current());
     }
-  }
-
-  private boolean mainHasSockets() {
-    return movables.stream()
-        .anyMatch(
-            movable ->
-                movable.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(movable.runner));
-  }
-
-  private boolean fits(Movable movable, boolean keepsSlack) {
-    double usual =
-        movable.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
-    return main.load + movable.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
-  }
-
-  private void spread(Movable movable) {
-    movable.own.recalled = false;
-    movable.runner.moveTo(movable.own.loop);
-    onMoved();
-    fullSamples = SAMPLES_TO_SPREAD - 2; // If that was not the busy one, the next follows sooner.
-  }
-
-  private void onMoved() {
-    moves++;
-    fullSamples = 0;
-    roomySamples = 0;
-  }
-
-  private boolean isApart(Movable movable) {
-    return movable.runner.loop().equals(movable.own.loop) && !movable.own.recalled;
+    if (placements.moves() != moves) {
+      used.forEach(place -> threadOf(place).loop.execute(() -> {})); // They may be asleep.
+    }
   }
 }

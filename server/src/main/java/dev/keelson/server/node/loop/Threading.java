@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** How a node's agents are put on threads. */
 public enum Threading {
-  /** Gateways get threads of their own as the load needs them. */
+  /** Agents get further threads as the load needs them. */
   ADAPTIVE,
   /**
    * Every agent runs on one thread. That saves up to a fifth of the CPU under a load that would
