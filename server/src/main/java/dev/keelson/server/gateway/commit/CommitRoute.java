@@ -1,8 +1,10 @@
 package dev.keelson.server.gateway.commit;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Throughput;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
@@ -17,10 +19,10 @@ import java.util.function.LongToIntFunction;
  * replica anyway, and is worth it for a hot object or a very busy page, whose next writer is
  * waiting.
  *
- * <p>Where every node is a replica, commits wait for a log that is full. Staging would give the
+ * <p>Where every node is a replica, commits wait for a busy log that is full. Staging would give the
  * same disks twice the syncs, and run code that the JVM has not compiled, just when the cluster has
- * to catch up. Only once the log has been full for long are the leader's links likely to be the
- * limit, which staging relieves.
+ * to catch up. A log that is full though it has carried little, or that has been full for long, is
+ * probably held back by the leader's links, which staging relieves.
  */
 public final class CommitRoute {
   /** How long after the sequencer had no room everything is staged. */
@@ -28,6 +30,9 @@ public final class CommitRoute {
 
   /** A log that is full for longer than this, with no break as long, is not just catching up. */
   private static final long PATIENCE_MICROS = 1_000_000;
+
+  /** The log is busy if it has taken this much from this gateway in about that time. */
+  private static final long BUSY_BYTES = 16 * GatewayLimits.WRITE_BURST_BYTES;
 
   /** Only the writes of a commit this small are looked at for a hot one. */
   private static final int MAX_HOT_WRITES = 8;
@@ -50,6 +55,7 @@ public final class CommitRoute {
   private final LongToIntFunction busyRate;
   private final IntPredicate hasWorkstations;
   private final WritesUnderWay logged = new WritesUnderWay();
+  private final Throughput taken = new Throughput(PATIENCE_MICROS);
   private long stageUntilMicros = Long.MIN_VALUE;
 
   // When the log was last found full, and since when it has kept being so.
@@ -83,7 +89,8 @@ public final class CommitRoute {
     if (!isUrgent && logged.isFull(now)) {
       fullSinceMicros = now > fullMicros + PATIENCE_MICROS ? now : fullSinceMicros;
       fullMicros = now;
-      return allAreReplicas && now < fullSinceMicros + PATIENCE_MICROS ? Way.WAIT : Way.STAGE;
+      boolean hasPaused = now < fullSinceMicros + PATIENCE_MICROS && taken.lately(now) > BUSY_BYTES;
+      return allAreReplicas && hasPaused ? Way.WAIT : Way.STAGE;
     }
     return allAreReplicas
             || changesHotObject(writes)
@@ -125,6 +132,7 @@ public final class CommitRoute {
 
   void onSentToLog(long key, long weight) {
     logged.add(key, weight, context.now());
+    taken.onPassed(weight, context.now(), context.now());
   }
 
   /** The commit has ended, or will be staged after all. */
