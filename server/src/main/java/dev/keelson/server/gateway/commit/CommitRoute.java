@@ -19,10 +19,10 @@ import java.util.function.LongToIntFunction;
  * replica anyway, and is worth it for a hot object or a very busy page, whose next writer is
  * waiting.
  *
- * <p>Where every node is a replica, commits wait for a busy log that is full. Staging would give the
- * same disks twice the syncs, and run code that the JVM has not compiled, just when the cluster has
- * to catch up. A log that is full though it has carried little, or that has been full for long, is
- * probably held back by the leader's links, which staging relieves.
+ * <p>Where every node is a replica, commits wait for a busy log that is full. Staging would give
+ * the same disks twice the syncs, and run code that the JVM has not compiled, just when the cluster
+ * has to catch up. A log that is full though it has carried little, or that has been full for long,
+ * is probably held back by the leader's links, which staging relieves.
  */
 public final class CommitRoute {
   /** How long after the sequencer had no room everything is staged. */

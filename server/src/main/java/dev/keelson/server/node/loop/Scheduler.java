@@ -252,8 +252,7 @@ public final class Scheduler {
   private void sampleCommits(long commitNumber, long micros) {
     double rate = 1e6 * (commitNumber - sampledCommitNumber) / micros;
     sampledCommitNumber = commitNumber;
-    commitsASecond +=
-        (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / RATE_SAMPLES;
+    commitsASecond += (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / RATE_SAMPLES;
   }
 
   private void sampleCalls(long micros) {
