@@ -54,6 +54,13 @@ class FullLinksAndDisksTest {
     checkFlood(isOpen ? openWrite(bytes) : write(bytes));
   }
 
+  /** All that waited to begin used to pass in one gap of the link. */
+  @Test
+  void aFloodOfOpenTransactionsEndsInTimeOnAnySeed() {
+    Scene.onSeeds(
+        12, () -> new FullLinksAndDisksTest().aWorkstationsLinkIsFullOfCommits(40_000, true));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void aWorkstationsLinkIsFullOfAnswers(int fetches) {

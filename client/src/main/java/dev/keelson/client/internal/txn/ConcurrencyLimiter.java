@@ -130,6 +130,15 @@ final class ConcurrencyLimiter implements Session.Participant {
     adapt(lostToOwn, false);
   }
 
+  /**
+   * Learns from an open transaction's start. That is quick whenever a full link has a gap, and
+   * would then let in more than their later calls can finish in time.
+   */
+  void onBegun() {
+    boolean backedUp = session.isBackedUp();
+    adapt(backedUp, backedUp);
+  }
+
   private void adapt(boolean tooMany, boolean backedUp) {
     double next = tooMany ? Math.min(places, inside.size()) * SHRINK : places * GROW;
     places =

@@ -79,7 +79,7 @@ public final class Runner {
     Deadline deadline = shared.fetcher.newDeadline();
     try (Permit permit = beginLimiter.enter(deadline)) {
       long present = shared.fetcher.readIndex(cache, deadline);
-      beginLimiter.onCommitted(false);
+      beginLimiter.onBegun();
       return present;
     }
   }
