@@ -176,7 +176,7 @@ The limit is [the one counted earlier](where-the-time-goes.md#the-limit): 4.4 ms
 
 Three things made the backlogs of run 20.
 
-1. **A robbed leader in the first 42 s, which had 88,000 of the refusals.** The first lost 2 to 4 cores from the third second, and **handed over only after 19 s.** Commits took up to 137 ms everywhere. We did not find out why it waited so long, when run 2's took 4 s. Two other nodes were robbed too, and it compares itself with the median. Its successor lost 2 cores ten seconds later.
+1. **A robbed leader in the first 42 s, which had 88,000 of the refusals.** The first lost 2 to 4 cores from the third second, and **handed over only 17 s later.** Commits took up to 137 ms everywhere. We did not find out why it waited so long, when run 2's took 4 s. Two other nodes were robbed too, and it compares itself with the median. Its successor lost 2 cores ten seconds later.
 2. **Too few sound gateways.** Hosts often took a core or more from two or three of the five. Where the others had 730 to 820 sessions, workstations stayed on a robbed one, or it shed them to another. Those made most of the other refusals.
 3. **Robbed workstation machines.** In almost every six seconds one lost 3 cores or more. Even from 144 to 168 s, with commits of 17 to 20 ms and no refusal, the worst second had a p99 of 508 ms, and the longest change of the plan took 754.
 
