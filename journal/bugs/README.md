@@ -9,6 +9,9 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A cache file kept a lost commit after the workstation had used the new site](a-cache-file-kept-a-lost-commit.md)
 - [In an outage, a change waited and then showed a key that queries miss](a-change-was-unchecked-in-an-outage.md)
 - [A closed working directory stopped a restore, and named no remedy](a-closed-directory-stopped-a-restore.md)
+- [`update` and `revert` stored what no class reads](a-command-stored-what-no-class-reads.md)
+- [A copied ship got duplicates of its catalogue's articles](a-copied-ship-duplicated-its-catalogue.md)
+- [A copy joined two keys of a map](a-copy-joined-two-keys-of-a-map.md)
 - [A copy's merge counted as shown](a-copys-merge-counted-as-shown.md)
 - [A discard missed a redone edit](a-discard-missed-a-redone-edit.md)
 - [A group read the message of a commit that also changed a root](a-group-read-the-message-of-a-commit-to-a-root.md)
@@ -21,6 +24,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A large undo shows half a state](a-large-undo-shows-half-a-state.md)
 - [A large undo stopped half done at a claimed set](a-large-undo-stopped-at-a-claimed-set.md)
 - [A long client name waited for the timeout](a-long-client-name-waited-for-the-timeout.md)
+- [A merge asked about a field that a modify had left alone](a-merge-asked-about-a-field-that-a-modify-left.md)
 - [Any message could pass a commit off as undone](a-message-passed-a-commit-off-as-undone.md)
 - [A mirror confirmed what a restart lost](a-mirror-confirmed-what-a-restart-lost.md)
 - [A moment without file descriptors ended a node](a-moment-without-descriptors-ended-a-node.md)
@@ -30,6 +34,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A pan left no offline picture](a-pan-left-no-offline-picture.md)
 - [A plain backup finished an older one](a-plain-backup-finished-an-older-one.md)
 - [A plain put replaced what it had not read](a-plain-put-replaced-what-it-had-not-read.md)
+- [A promotion numbered backwards](a-promotion-numbered-backwards.md)
 - [A put dropped a change to a shared array](a-put-dropped-a-change-to-a-shared-array.md)
 - [A query let a stale put through](a-query-let-a-stale-put-through.md)
 - [A quick update raced up to 32 times](a-quick-update-raced-32-times.md)
@@ -43,10 +48,13 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A restore or a take-over brought back a withdrawn right](a-restore-or-take-over-revived-a-right.md)
 - [A restore took in what was not in its backup](a-restore-took-in-what-was-not-in-its-backup.md)
 - [A restore under another authority forgot the revoked names](a-restore-under-another-authority-forgot-revoked-names.md)
+- [A revert brought back a value that had been undone](a-revert-brought-an-undone-value-back.md)
 - [A revert left references dangling](a-revert-left-references-dangling.md)
 - [A revert stopped at a tidied object, and at an imported list](a-revert-saw-conflicts-that-were-none.md)
 - [A revert took back a later change that ended on the same value](a-revert-undid-an-equal-change.md)
 - [A revoked admin can command a node that is cut off](a-revoked-admin-commands-a-cut-off-node.md)
+- [A revoked leader hid a rollback from the mirrors](a-revoked-leader-hid-a-rollback.md)
+- [A right that was granted again went missing](a-right-that-was-granted-again-went-missing.md)
 - [A rolled-back site served on if it lacked one change of voters](a-rolled-back-site-hid-behind-a-change-of-voters.md)
 - [A rolled-back site overwrote its mirrors, and confirmed commits that they lacked](a-rolled-back-site-overwrote-its-mirrors.md)
 - [A salvage followed the abandoned history](a-salvage-followed-the-abandoned-history.md)
@@ -55,21 +63,28 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A shard rested on one disk after a take-over](a-shard-rested-on-one-disk-after-a-take-over.md)
 - [A sheet's value locked an object with a `float`](a-sheet-locked-an-object-with-a-float.md)
 - [A slow holder made the cluster give up its history](a-slow-holder-lost-the-history.md)
+- [A slow reader hid behind a slow change](a-slow-reader-hid-behind-a-slow-change.md)
 - [A stack of undos got slower with each one](a-stack-of-undos-got-slower-with-each.md)
 - [A large undo that had stopped could never end](a-stopped-undo-lost-its-history.md)
 - [A sum's 1,000 notes lost an addition twice, and refused good undos](a-sums-notes-ran-out.md)
 - [A switch-over lost claims, and accepted mirrors that could not serve](a-switch-over-lost-claims.md)
 - [A right that was granted in a rehearsal went live unasked](a-trial-grant-went-live.md)
 - [A watch fell silent when a right was taken away](a-watch-fell-silent-at-a-withdrawal.md)
+- [A watch fetched its tables' definitions one by one](a-watch-fetched-its-tables-one-by-one.md)
 - [A disk that ran short dropped all of its history at once](all-history-went-at-once.md)
 - [All mirrors gave up their state for values that were dropped](all-mirrors-gave-up-their-state-for-dropped-values.md)
 - [Three kinds of allowed work in areas are still refused](allowed-work-in-areas-is-refused.md)
 - [An abandoned take-over halted the main site](an-abandoned-take-over-halted-the-main-site.md)
 - [A column that the user added to a sheet erased a field](an-added-column-erased-a-field.md)
 - [An interrupted query left half a sheet, and `update` stored its cut number](an-interrupted-query-left-half-a-sheet.md)
+- [An offline edit added a member of another type](an-offline-edit-added-a-stranger.md)
+- [An undo filled the heap with old leaves](an-undo-filled-the-heap-with-old-leaves.md)
+- [An undo took back a commit that a revert had taken back](an-undo-took-back-a-reverted-commit.md)
+- [An undo took back a root or an entry that a colleague had set again](an-undo-took-back-an-entry-that-was-set-again.md)
 - [A copy followed a group's reference to another ship](copy-followed-a-planted-reference.md)
 - [Python's `create_all` put other types into a table](create-all-puts-strangers-in-a-table.md)
 - [A group's denied copies opened shards](denied-copy-opened-shards.md)
+- [An export followed a group's reference to another ship](export-followed-a-planted-reference.md)
 - [`follow` inside an update threw `ClassCastException`](follow-inside-an-update-threw-a-class-cast.md)
 - ["Full" had two meanings](full-had-two-meanings.md)
 - [A group could not duplicate an object that refers outside](group-could-not-copy-a-reference.md)
@@ -81,14 +96,17 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Offline edits went by stale areas](offline-edits-went-by-stale-areas.md)
 - [An offline object went to the area that was open last](offline-object-went-to-the-last-area.md)
 - [One failed look at a file erased a node](one-failed-look-erased-a-node.md)
-- [Nine bugs at the limits that stay open](open-at-the-limits.md)
+- [Bugs at the limits that stay open](open-at-the-limits.md)
+- [Open transactions began in a burst on a full link](open-transactions-began-in-a-burst.md)
 - [Ordinary sheets were refused, or for a false reason](ordinary-sheets-were-refused.md)
 - [A `Document`'s put swapped a set for a list inside an element](put-swaps-a-set-inside-a-list.md)
+- [Python added a time that it showed as equal to another](python-added-a-time-that-showed-as-equal.md)
 - [Python left entries out of a set or a dict](python-hides-entries-of-a-map.md)
 - [Python's `put(ref, old, new)` stored a combination that its class alters](python-put-by-field-stores-what-its-class-alters.md)
 - [Python's `put(ref, old, new)` touched fields that did not differ](python-put-by-field-touches-unchanged-fields.md)
 - [Python's queries missed a time that Java had stored](python-query-misses-a-java-time.md)
 - [Python read one subtype as another](python-reads-one-subtype-as-another.md)
+- [Python scanned all members with the same time](python-scanned-all-members-with-one-time.md)
 - [Two Python threads of one transaction lost a `modify`](python-threads-lose-a-modify.md)
 - [A query missed members that read as a `@Fallback`, or as a large double](query-misses-a-fallback.md)
 - [A followed query showed a key that queries miss](query-misses-a-key-that-its-record-alters.md)
@@ -98,7 +116,9 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Slow mirrors ran out of memory](slow-mirrors-ran-out-of-memory.md)
 - [`status` understated the history after a drop for room](status-understated-the-history.md)
 - [The torture checker excused more than deferred reads](the-checker-excused-more-than-deferred-reads.md)
+- [The mirror with the least room copied first](the-first-mirror-had-the-least-room.md)
 - [The history exceeded its share](the-history-exceeded-its-share.md)
+- [The leadership went to an unfit node](the-leadership-went-to-an-unfit-node.md)
 - [The log denied what the history had dropped](the-log-denied-what-the-history-lost.md)
 - [A start trusted the log's last bytes too far](the-log-trusted-bytes-that-it-had-not-stored.md)
 - [The object page disagreed with `get` and `query`](the-object-page-disagreed-with-get-and-query.md)
@@ -110,6 +130,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [`update` stored text that a spreadsheet had mangled](update-stored-what-a-spreadsheet-had-mangled.md)
 - [`update` took a near number for an untouched cell](update-took-a-near-number-for-an-untouched-cell.md)
 - [Withdrawing one area stranded the edits of another](withdrawal-stranded-another-areas-edits.md)
+- [Workstations piled onto the node that listened first](workstations-piled-onto-the-first-node.md)
 
 ## Of 0.7.0
 

@@ -1,6 +1,6 @@
-# Nine bugs at the limits that stay open
+# Bugs at the limits that stay open
 
-**No fix has been tried for any of them.** None loses data or answers wrongly. Each has a row in the [known issues](../../docs/known-issues.md), and a test that is expected to fail.
+Two of these nine are fixed, and lead to their own files. **No fix has been tried for the other seven.** None loses data or answers wrongly. Each has a row in the [known issues](../../docs/known-issues.md), and a test that is expected to fail.
 The causes come from reading the code and from the testers' controls, so no fix has confirmed them. The testers ran 0.7.0 on busy cores, and their times are rough.
 
 Each test throws an exception of its own, and only where the bug's bound is missed. A hang or a wrong answer fails it in the ordinary way.

@@ -5,11 +5,17 @@ Each begins by saying whether it still holds. A `.diff` beside one is a design t
 ## Of 0.8.0
 
 - [A group gets only its own roots](a-group-gets-its-own-roots.md)
+- [A hiccup stays a hiccup](a-hiccup-stays-a-hiccup.md)
 - [A mirror's log waits for its replicas](a-mirrors-log-waits-for-its-replicas.md)
+- [A move has a price](a-move-has-a-price.md)
 - [A plain put needs its body's read](a-plain-put-needs-a-read.md)
 - [A restore leaps past the take-overs that its backup cannot know](a-restore-leaps-past-take-overs.md)
 - [An edit names its objects' areas](an-edit-names-its-areas.md)
 - [An error is no answer](an-error-is-no-answer.md)
+- [Changes go first, for a while](changes-go-first.md)
+- [Gateways share a side thread](gateways-share-a-thread.md)
+- [Longer batches where workstations only update](longer-batches-for-updates.md)
+- [Merges that keep the checkpoints' pace, and deletions in steps](smooth-background-writes.md)
 - [What a commit undoes is recorded, and checked against the values](what-a-commit-undoes.md)
 
 ## Of 0.7.0

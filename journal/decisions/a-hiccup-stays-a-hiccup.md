@@ -1,10 +1,10 @@
 # A hiccup stays a hiccup
 
-**This holds.** Where every node is a replica, commits wait for a log that is full, and are not staged beside it. One sync of a node's log takes all that has gathered.
+**This holds.** Where every node is a replica, commits wait for a busy log that is full, and are not staged beside it. One sync of a node's log takes all that has gathered.
 
 ## The problem
 
-`peak-b` at 14,000 a second [held its limits in three runs of nine](../measurements/LIMITS). A stall began within one second, in which hundreds of reservations expired, the compiler took three cores and gateways changed threads.
+`peak-b` at 14,000 a second [held its limits in three runs of nine](../measurements/the-release-at-its-limits.md). A stall began within one second, in which hundreds of reservations expired, the compiler took three cores and gateways changed threads.
 The guess was that a hiccup runs code that the compiler has never seen. Nobody had caused one on purpose, or read the deoptimizations.
 
 ## Making it happen
@@ -59,12 +59,30 @@ A follower's pause gave 12 to 94 ms with any switch.
 
 - **The leader's bound only guards memory,** at 12 MB. Each gateway already kept what it has in the log to 100 ms of what has lately passed, which is the rule for staged writes too.
 - **A commit waits at its gateway while that is full.** The trial simply sent it, but on a narrow link heartbeats would then queue behind megabytes.
-- **Staging begins once the log has been full for a second.** The leader's links are then the likely limit, and staging spreads the values over all links. With more nodes than replicas nothing changes: staging is the usual way there.
+- **Staging begins once the log has been full for a second,** or at once if the gateway has lately sent it under 1 MB a second. The leader's links are then the likely limit, and staging spreads the values over all links. With more nodes than replicas nothing changes: staging is the usual way there.
 - **A batch of the log is up to half a segment,** which is 8 MB, or less on a small disk.
 
-`HiccupTest` and `WriteAheadLogTest.whatGathersDuringASlowSyncTakesOnlyOneMore` fail without these.
+`HiccupTest.commitsWaitForALogThatHasPaused` and `WriteAheadLogTest.whatGathersDuringASlowSyncTakesOnlyOneMore` fail without these.
+
+## With all changes
+
+Two runs on a calm host, which also had [longer batches](longer-batches-for-updates.md), still without their rule for slow commits. The first figure is now that of the second in which the hiccup began. Nothing was staged or refused, and every answer was right.
+
+| hiccup | updates' p99, for each second | the plan's longest change | deoptimizations |
+|---|---|---|---|
+| The leader stops, as a run's first | 721; 590; 35 | 950; 950; 90 | 121 |
+| The leader stops | 377; 111; 26 | 655; 344; 20 | 35 |
+| All disks stop, as a run's first | 393; 147; 29 | 590; 311; 59 | 72 |
+| A follower stops | 492; 246; 70, and 360; 39; 32 | 492; 492; 127, and 426; 147; 49 | 31 and 11 |
+| A quarter of the workstations stop | 246; 39, and 238; 25 | 119; 28, and 279; 18 | 4 and 7 |
+| Syncs take 20 ms more for a second | 221; 279; 30 | 721; 754; 28 | 10 |
+
+**"Normal within 1 s" is not shown.** A pause of a node spoils two of these seconds, and once a third. That is between a few tenths of a second and two, and the script cannot tell more.
+What stands in the way is the backlog itself. The load generator takes 12 to 14 of its 24 cores, and 14 to 18 during the two seconds after a pause. It can carry under twice the load, and queued updates doom one another, so 200 ms take several times as long to work off.
+A first hiccup also still deoptimizes 70 to 120 times, in place of 230 to 280.
 
 ## Wrong guesses
 
 - We first blamed the load generator. On a small, busy machine its run queue held the plan's writers back, and every run looked like an overload. Only the idle machine showed the first hiccup apart from the others.
-- A client dials a second gateway after 175 to 300 ms of silence, and half of a paused node's clients did. On six servers with TLS that [cost nothing visible](../measurements/LIMITS), so it stays.
+- A client dials a second gateway after 175 to 300 ms of silence, and half of a paused node's clients did. On six servers with TLS [no pause was amplified](../measurements/the-peak-for-minutes.md), so it stays.
+- **Our first rule waited for any full log.** A leader whose link alone was narrow then failed calls or lost an election on 9 seeds of 20, where none had. Another developer found that by trying other seeds. A shorter patience made it 16. With the rule on 1 MB it is none again. We did not trace how the waiting commits did that harm, and a narrow link that carries several MB a second was tried only with all links alike.

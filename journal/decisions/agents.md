@@ -1,5 +1,7 @@
 # Agents and threads
 
+**This holds.** Gateways now [share a side thread](gateways-share-a-thread.md) until it is full.
+
 ## The problem
 
 At 40,000 transactions a second on 12 servers, a node's one thread was up to 96% busy while most cores did nothing. The parts of a node read each

@@ -1,5 +1,7 @@
 # Writes in the sequencer's log
 
+**This holds.** The bound of 1 MB [has been replaced](a-hiccup-stays-a-hiccup.md).
+
 ## The problem
 
 An update took two durable rounds in sequence: its writes were staged, and then its decision was logged. With fsyncs spaced out to save CPU, the median update on one machine took 9 to 14 ms.
