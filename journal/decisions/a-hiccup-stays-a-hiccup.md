@@ -78,7 +78,7 @@ Two runs on a calm host, which also had [longer batches](longer-batches-for-upda
 | Syncs take 20 ms more for a second | 221; 279; 30 | 721; 754; 28 | 10 |
 
 **"Normal within 1 s" is not shown.** A pause of a node spoils two of these seconds, and once a third. That is between a few tenths of a second and two, and the script cannot tell more.
-What stands in the way is the backlog itself. The load generator takes 12 to 14 of its 24 cores, and 14 to 18 during the two seconds after a pause. It can carry under twice the load, and queued updates doom one another, so 200 ms take several times as long to work off.
+What stands in the way is the backlog itself. The load generator needs about 11 of its 24 cores, so it carries twice the load at best, and queued updates doom one another, so 200 ms take several times as long to work off.
 A first hiccup also still deoptimizes 70 to 120 times, in place of 230 to 280.
 
 ## Wrong guesses

@@ -23,7 +23,7 @@ Cores are those of the agents' and logs' threads on all nodes, in each slot. The
 | **Shared** | 2 | 2.30, 2.08; 2.09, 2.03 | 31; 29 | 106; 37 |
 | The leader keeps no slack | 1 | 2.06, 1.93; 2.34, 1.92 | 37; 37 | 254; 106 |
 
-**The gain is about 5% of those threads, and within the noise of four slots.** We kept it since the earlier, longer trial of the same layout gave 204 µs a commit against 233. A leader without slack saves as much again, and its tail is worse.
+**The gain is 3 to 7% of those threads, and within the noise of four slots.** We kept it since the earlier, longer trial of the same layout gave 204 µs a commit against 233. A leader without slack saves as much again, and its tail is worse.
 It has not run by itself on separate servers.
 
 ## Shorter batches for `peak-a`, not kept
@@ -33,7 +33,7 @@ It has not run by itself on separate servers.
 | longest batch | cores, mean of 8 slots | reads' p99 in the four runs |
 |---|---|---|
 | 0.55 ms, as now | 2.28 | 10.8, 14.3, 7.9, 9.2 |
-| The same, with each gateway alone | 2.29 | 11.3, 10.8, 9.2, 10.2 |
+| The same, with each gateway alone | 2.28 | 11.3, 10.8, 9.2, 10.2 |
 | 0.4 ms | 2.55 | 11.3, 11.3, 9.2, 7.7 |
 | 0.3 ms | 2.69 | 9.2, 8.2, 8.7, 8.2 |
 
