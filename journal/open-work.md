@@ -9,7 +9,7 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 - **No fix has been tried** for [seven bugs at the limits](bugs/open-at-the-limits.md).
 - **Known by reading, with no test:** shard numbers repeat after a restore or a take-over, and a restore's leap covers 16 take-overs. After a take-over a shard has one whole copy until the others catch up. A mirror that restarts during `take-over` can admit a revoked client until the command ends. Groups share the bound on clients with locks, and can confirm a baseline's name by guessing it. A group's large undo must end within the history.
 - **Tests to build:** areas in the random simulation; take-overs, slow mirrors, self-repair and failing system calls in the torture run; a rolling upgrade from 0.6.0, which the manual still promises.
-- **Tests to give back their strictness:** unequal nodes, the seeds that were cut, the lost `CommitResult`, both ways to create and write, and a view's age after a rewind. About a dozen scripts pass only on some seeds, and two-site seed 476 fails through the model of a link. The torture checker can raise a false alarm across machines with skewed clocks.
+- **Tests to give back their strictness:** unequal nodes, the seeds that were cut, the lost `CommitResult`, both ways to create and write, and a view's age after a rewind. About a dozen scripts pass only on some seeds. The model of a widened link between sites [has no test of its own](measurements/review-of-the-tests-changed-for-speed.md), and two-site seed 476 has not run since it was mended. The torture checker can raise a false alarm across machines with skewed clocks.
 - **The latest changes need testers.** None has tried those for speed: [reservations](decisions/changes-go-first.md), [moves and hand-overs](decisions/a-move-has-a-price.md), [merges and the trash](decisions/smooth-background-writes.md), [the wait for the log](decisions/a-hiccup-stays-a-hiccup.md), [threads](decisions/gateways-share-a-thread.md) and [batches](decisions/longer-batches-for-updates.md).
   Nor has one tried the fixes of rollbacks, promotions, salvage and regrants, with backup format 6. One tester of the fixes of undo, copies and tables found five faults in 35 minutes, and repaired them itself.
   Its leads: the undo of a revert whose changes of an entry cancel out can leave the key absent, which it saw once. Concurrent Python writers of unique times ran at half of 0.7.0's rate.

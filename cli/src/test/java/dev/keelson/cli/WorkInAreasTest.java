@@ -92,6 +92,24 @@ class WorkInAreasTest extends AreaFixture {
   }
 
   @Test
+  void copiedShipUsesTheCopyOfACatalogueThatIsOneArticle() {
+    Keelson db = open(firm());
+    db.write(
+        tx -> {
+          Ref<Part> article = tx.create(new Part("DN50"));
+          tx.setRoot(Root.of("old-catalogue", Part.class), article);
+          tx.setRoot(Root.of("old-ship", Order.class), tx.create(new Order(article)));
+        });
+    area("create", "catalogue");
+    area("copy", "catalogue", "old-catalogue", "catalogue", "--leave-references");
+
+    area("copy", "ferry", "old-ship", "ship", "--share=catalogue", "--leave-references");
+
+    assertThat(db.<Order>read(view -> view.get(view.root(Root.of("ship", Order.class)))).part())
+        .isEqualTo(db.<Ref<Part>>read(view -> view.root(Root.of("catalogue", Part.class))));
+  }
+
+  @Test
   void shipThatUsesTheNewCatalogueGetsNoDuplicatesEither() {
     Keelson db = shipWithACopiedCatalogue();
     db.write(tx -> buildShip(tx, tx.get(tx.root(CATALOGUE)), tx.createApart(new Part("own"))));

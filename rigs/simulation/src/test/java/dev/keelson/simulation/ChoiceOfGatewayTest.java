@@ -113,7 +113,9 @@ final class ChoiceOfGatewayTest {
     long openedAtLeader = leader.measure("sessions_opened");
 
     stealFrom(slow.program(), 60 * SECONDS);
-    scene.world.run(35 * SECONDS);
+    scene.world.run(10 * SECONDS);
+    assertThat(slow.measure("sessions")).isLessThanOrEqualTo(before - 5);
+    scene.world.run(25 * SECONDS);
     long opened = scene.total("sessions_opened");
     scene.world.run(25 * SECONDS);
 
