@@ -7,7 +7,7 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 - **The first table of the known issues** has the losses, wrong answers and leaks. Most have a fix left to try. The roots' names need [buckets for each area](decisions/a-group-gets-its-own-roots.md), and a large undo's sums an atomic undo.
 - **[The testers of the fixes](measurements/independent-tests-of-0-8.md) all found bugs,** and left leads. Their own repairs have had no tester, and the record has not been repeated on the fixes.
 - **No fix has been tried** for [seven bugs at the limits](bugs/open-at-the-limits.md).
-- **Known by reading, with no test:** shard numbers repeat after a restore or a take-over, and a restore's leap covers 16 take-overs. After a take-over a shard has one whole copy until the others catch up. A mirror that restarts during `take-over` can admit a revoked client until the command ends. Groups share the bound on clients with locks, and can confirm a baseline's name by guessing it. A group's large undo must end within the history.
+- **Known by reading, with no test:** a restore's leap covers 16 take-overs. After a take-over a shard has one whole copy until the others catch up. A mirror that restarts during `take-over` can admit a revoked client until the command ends. Groups share the bound on clients with locks, and can confirm a baseline's name by guessing it. A group's large undo must end within the history.
 - **Tests to build:** areas in the random simulation; take-overs, slow mirrors, self-repair and failing system calls in the torture run; a rolling upgrade from 0.6.0, which the manual still promises.
 - **Tests to give back their strictness:** unequal nodes, the seeds that were cut, the lost `CommitResult`, both ways to create and write, and a view's age after a rewind. About a dozen scripts pass only on some seeds. The model of a widened link between sites [has no test of its own](measurements/review-of-the-tests-changed-for-speed.md), and two-site seed 476 has not run since it was mended. The torture checker can raise a false alarm across machines with skewed clocks.
 - **The latest changes need testers.** None has tried those for speed: [reservations](decisions/changes-go-first.md), [moves and hand-overs](decisions/a-move-has-a-price.md), [merges and the trash](decisions/smooth-background-writes.md), [the wait for the log](decisions/a-hiccup-stays-a-hiccup.md), [threads](decisions/gateways-share-a-thread.md) and [batches](decisions/longer-batches-for-updates.md).
@@ -20,14 +20,15 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 
 ## Speed
 
-1. **0.7.0 is worse than 0.6.0 where workstations lack CPU.** [On starved hosts](measurements/the-release-on-separate-machines.md#are-the-priced-guesses-to-blame) `drift`'s median update was 10 to 28% longer. `swarm`'s p99 on twelve servers was 22 to 24 s, against 13 to 14.
-   The leader's moves of workstations are suspected, since each costs a check of the cache. No build without them has run. The priced guesses were cleared.
+1. **On six virtual servers the goals of `peak-b`, of the moves and of the plan are [missed](measurements/the-peak-for-minutes.md#the-goals),** and no gain over 0.7.0 is shown there. Every backlog came with hosts that took cores. Four calm gateways carry the whole peak.
+   **A robbed leader handed over only after 17 s** in the one run of the new rules, against 4 s in one of the old. That may be a regression of [the choice of a successor](bugs/the-leadership-went-to-an-unfit-node.md), and is not traced. In the simulation [priced moves](decisions/a-move-has-a-price.md) lengthened the reads' p99 on two seeds of three.
+   `swarm` on starved hosts against 0.6.0, and a restart of all nodes with 3,000 workstations, have not run on those rules. `bench join` reports the bare round trip of slice 0 alone.
 2. **What limits twelve servers.** They end at 63,000 updates a second, with no thread or network full. A tenth of the reservations expire there, and some 150 do after each election. Nobody knows why.
 3. **`tool` has no figures on separate machines.** [Its load timed out](measurements/the-release-on-separate-machines.md#tool-did-not-run) on reservations, and the cause is not known.
-4. **`peak-b` stalls for seconds on one machine,** in 0.6.0 too, and [0.7.0 may be worse](measurements/the-figures-of-0-7.md): it refused 6,118 updates in one run, against 18 at most. Not traced.
-5. **Whether warm typed reads are slower than in 0.6.0.** A warm `get` is level, unless a member's constructor alters it. But `oo7`'s hot traversal took 5 to 42% longer in three pairs of three. Not traced.
+4. **[One machine](measurements/the-figures-of-0-8.md)** has its goals beside their results. Merges now begin only after about six minutes, so a run of three flatters a core's figure. No run has been long enough, and `aged` and `drift` have not been timed since. A hurried checkpoint still delays the log by up to 42 ms.
+5. **Long readers of a hot object [pay for its serial writers](decisions/changes-go-first.md):** their p99 in serial `spiral` is over three times what it was.
 6. **[The record of the final code](measurements/the-record-of-the-final-code.md) did not pass whole.** The audits have not been repeated since [the race was shortened](bugs/a-quick-update-raced-32-times.md).
-   Two torture seeds were traced to [the checker](bugs/the-checker-ordered-a-discarded-attempt.md). Simulation seed 7408882 still fails, since a simulated message keeps the rate of its link after that has been widened.
+   Two torture seeds were traced to [the checker](bugs/the-checker-ordered-a-discarded-attempt.md). Simulation seed 7408882 failed since a simulated message keeps the rate of its link after that has been widened. That is mended only between sites.
    Torture seed 99003 has not been repeated since refusals and gauges share one meaning of "full". Two audits had late calls.
 
 ## The main job
