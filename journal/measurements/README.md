@@ -6,6 +6,7 @@
 - [Independent tests of 0.7.0, and of its fixes](independent-tests-of-0-8.md)
 - [`oo7` against 0.6.0](oo7-against-0.6.0.md)
 - [Review of the tests that changed beside the work on speed](review-of-the-tests-changed-for-speed.md)
+- [The figures of 0.8.0 on one machine](the-figures-of-0-8.md)
 - [The peak for minutes, on six servers](the-peak-for-minutes.md)
 - [0.7.0 at its limits](the-release-at-its-limits.md)
 - [What the fixes of 0.8.0 cost](what-the-fixes-of-0-8-cost.md)
