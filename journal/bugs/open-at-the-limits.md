@@ -11,12 +11,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## A small edit of a large object starves beside a hot object
 
-**Found by** an independent model tester, in a recorded run. An update of one byte of a 2 MB mesh and of the deck plan ran 54 to 90 times, and failed after 30 s.
-
-**Cause.** Every attempt begins with a delta. A gateway that lacks the base loads at most 1 MiB of it, so it asks for the whole value. That refusal ends the reservation, in `Gateway.commit` and `Committer.offer`.
-The whole upload then travels unreserved and loses, and the client does not remember the refusal.
-
-**Test.** `FewAttemptsTest.aSmallEditOfALargeObjectBesideAHotOneTakesAFewAttempts` gives up at the 24th attempt. Its control replaces every byte, and passes.
+[Fixed.](a-refusal-starved-an-update.md)
 
 ## The leadership goes to an unfit node
 

@@ -3,26 +3,29 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.Transaction;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Machine;
+import java.time.Duration;
+import java.util.PrimitiveIterator;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An update beside busy colleagues commits within the attempts that the audit allows. */
 final class FewAttemptsTest {
   private static final int A_FEW = 8;
   private static final int MESH_BYTES = 2_000_000;
-
-  private static final class Starved extends RuntimeException {
-    Starved(int attempts) {
-      super("The edit took " + attempts + " attempts, or gave up there");
-    }
-  }
 
   private final Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(1 << 30));
   private int attempts;
@@ -36,7 +39,6 @@ final class FewAttemptsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = Starved.class)
   void aSmallEditOfALargeObjectBesideAHotOneTakesAFewAttempts() {
     editMeshAndPlan(
         mesh -> {
@@ -44,9 +46,55 @@ final class FewAttemptsTest {
           return mesh;
         });
 
-    if (attempts > A_FEW) {
-      throw new Starved(attempts);
-    }
+    assertThat(attempts).isLessThanOrEqualTo(A_FEW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void anUpdateThatIsRefusedForSecondsBesideAHotObjectTakesAFewAttempts(int seconds) {
+    Supplier<Long> edit = startRefusedEdit(Duration.ofSeconds(30));
+    scene.world.run(seconds * SECONDS);
+    setDisksFull(false);
+
+    assertThat(edit.get()).isPositive();
+    assertThat(attempts).isBetween(3, A_FEW);
+  }
+
+  @Test
+  void anUpdateThatIsRefusedUntilItsTimeoutThrowsTheRefusal() {
+    assertThatThrownBy(startRefusedEdit(Duration.ofSeconds(3))::get)
+        .isInstanceOf(OverloadedException.class)
+        .hasMessageContaining("disk space");
+  }
+
+  /** The disks are full. The colleague's changes pass, since each also deletes an object. */
+  private Supplier<Long> startRefusedEdit(Duration timeout) {
+    scene.cluster.makeThreadsAlike();
+    User designer = scene.connect(scene.leader(), timeout);
+    long plan = designer.create(1)[0];
+    long[] scrap =
+        designer.call(
+            db ->
+                db.update(
+                    tx -> LongStream.range(0, 1000).map(_ -> tx.create(new byte[1])).toArray()));
+    PrimitiveIterator.OfLong next = LongStream.of(scrap).iterator();
+    keepChanging(plan, tx -> tx.delete(next.nextLong()));
+    setDisksFull(true);
+    scene.await(
+        "the refusals",
+        () -> scene.leader().status().shards().stream().allMatch(NodeStatus.Shard::noGrowth));
+    scene.world.run(SECONDS);
+    return designer.start(
+        db ->
+            db.write(
+                tx -> {
+                  attempts++;
+                  tx.put(plan, new byte[] {(byte) (tx.get(plan)[0] + 1)});
+                }));
+  }
+
+  private void setDisksFull(boolean full) {
+    scene.cluster.machines().forEach(machine -> machine.setCapacity(full ? 1 : Long.MAX_VALUE));
   }
 
   /** The mesh is cached at the designer, on a link of 100 Mbit/s, and in no gateway's memory. */
@@ -62,7 +110,7 @@ final class FewAttemptsTest {
     for (Machine node : scene.cluster.machines()) {
       scene.cluster.network().narrow(designer.workstation.site(), node.id(), 12_500_000);
     }
-    Supplier<Long> changes = keepChanging(plan);
+    Supplier<Long> changes = keepChanging(plan, _ -> {});
     scene.world.run(2 * SECONDS);
 
     designer.call(
@@ -80,13 +128,17 @@ final class FewAttemptsTest {
     assertThat(changes.get()).isPositive();
   }
 
-  private Supplier<Long> keepChanging(long plan) {
+  private Supplier<Long> keepChanging(long plan, Consumer<Transaction> also) {
     User colleague = scene.connect(scene.leader());
     return colleague.start(
         db -> {
           long changes = 0;
           for (; working; changes++) {
-            db.write(tx -> tx.put(plan, new byte[] {(byte) (tx.get(plan)[0] + 1)}));
+            db.write(
+                tx -> {
+                  tx.put(plan, new byte[] {(byte) (tx.get(plan)[0] + 1)});
+                  also.accept(tx);
+                });
             colleague.workstation.sleep(20 * MILLIS);
           }
           return changes;

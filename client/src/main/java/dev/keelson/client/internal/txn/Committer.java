@@ -48,7 +48,8 @@ public final class Committer {
   OptionalLong commit(Tx tx, @Nullable Reservation reservation) {
     Caller caller = new Caller(session, tx.deadline());
     // What was too old may be the base of a delta, so only the first upload has any.
-    for (Upload upload = Upload.shortened(tx); ; upload = Upload.whole(tx)) {
+    Upload first = tx.refusals.needsWholeValues() ? Upload.whole(tx) : Upload.shortened(tx);
+    for (Upload upload = first; ; upload = Upload.whole(tx)) {
       switch (offer(tx, upload, reservation, caller)) {
         case Reply.Committed(long number) -> {
           return OptionalLong.of(number);
@@ -144,10 +145,14 @@ public final class Committer {
       if (!(outcome instanceof Refused refused)) {
         return outcome;
       } else if (Caller.passes(refused)) {
+        tx.refusals.onRefused(refused, session.platform);
         caller.pauseAfter(refused);
       } else if (refused.reason() == Reason.UNKNOWN_CLIENT) {
         incarnation.onForgotten();
       } else if (refused.reason() == Reason.TOO_OLD) {
+        if (!upload.bases().isEmpty()) {
+          tx.refusals.onDeltasRefused();
+        }
         return refused;
       } else if (!locks.isOutdated(credentials, refused)) {
         throw Caller.exceptionFor(refused);

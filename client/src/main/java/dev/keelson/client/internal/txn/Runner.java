@@ -249,6 +249,7 @@ public final class Runner {
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
     Function<Tx, T> whole = new UpdateBody<T>(body);
+    Refusals refusals = new Refusals();
     String area = null;
     try {
       for (int attempts = 1; ; attempts++) {
@@ -256,6 +257,7 @@ public final class Runner {
         boolean wasTooLong = reserver.isTooLong();
         Tx tx = new Tx(shared, cache, present, start, mayBeLast || wasTooLong);
         tx.permit = permit;
+        tx.refusals = refusals;
         tx.reserveThrough(reserver);
         if (area != null) {
           tx.areas().expect(area);
@@ -301,6 +303,7 @@ public final class Runner {
           lastReads.addAll(tx.reads);
           tx.writes.created().toSet().forEach(lastReads::remove);
         }
+        refusals.awaitNextAttempt(session, deadline);
         if (wasTooLong && reserver.isTooLong() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), TOO_LONG);
         } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {

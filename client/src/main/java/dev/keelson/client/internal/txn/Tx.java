@@ -55,6 +55,10 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   List<String> editNames = List.of();
   Undoes undoes = Undoes.NOTHING;
   boolean needsUndoes;
+
+  /** The attempts of an update share these. */
+  Refusals refusals = new Refusals();
+
   private boolean over;
 
   /** Null unless a body of an editing session is running. */
