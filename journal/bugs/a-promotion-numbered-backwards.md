@@ -25,7 +25,7 @@ It comes before any node is retired, so a rehearsal that cannot leap is refused 
 
 - **Claims** skip with the commits, and **grants' serials** rise with them.
 - **Baselines' serials** [rise at a take-over](a-baseline-got-a-lost-serial.md). They begin again in a restore, but are only ever compared within one database.
-- **Shard numbers still repeat. No fix was built.** They are places in a list, of 8,192 at most. A restore or take-over cannot know how many the lost history opened, and 500 areas open 500 in moments. A leap past that would use up the range in 16 restores, and each skipped number would be a real, empty shard on three nodes.
+- **Shard numbers still repeat,** though their [ids no longer do](a-reopened-shard-repeated-ids.md). They are places in a list, of 8,192 at most. A restore or take-over cannot know how many the lost history opened, and 500 areas open 500 in moments. A leap past that would use up the range in 16 restores, and each skipped number would be a real, empty shard on three nodes.
   What rests on them is covered otherwise. An edit records its objects' areas, and an older one goes by the commit at which the shard was opened, which this fix keeps in order. A shard that is opened again begins at a random page among 8 × 10⁹, so ids repeat with a chance of about one in 4,000 if it and its namesake each hand out a million pages.
   Opening every shard that a *reached* node has would make that exact for planned moves. It would also make a promotion wait for a node that is down, since a new shard needs all its replicas.
 

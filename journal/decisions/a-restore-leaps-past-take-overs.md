@@ -27,4 +27,4 @@ A restored database's commit numbers have 14 digits and not 11, and take 7 bytes
 
 ## What is left
 
-A rehearsal has leapt before it is promoted, so [a promotion may have to leap again](../bugs/a-promotion-numbered-backwards.md). That entry also says why shard numbers still repeat.
+A rehearsal has leapt before it is promoted, so [a promotion may have to leap again](../bugs/a-promotion-numbered-backwards.md). Take-overs are [now noted in the folder too](../bugs/a-reopened-shard-repeated-ids.md), and pages follow the commit numbers.

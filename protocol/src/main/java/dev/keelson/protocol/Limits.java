@@ -61,6 +61,9 @@ public final class Limits {
    */
   public static final long COMMITS_SINCE_BACKUP = 1_000_000_000;
 
+  /** A restore leaps past this many take-overs that neither its backup nor a folder tells of. */
+  public static final int TAKE_OVERS_SINCE_BACKUP = 16;
+
   /** More pages than a shard can plausibly have handed out since a backup or a restore. */
   public static final long PAGES_SINCE_BACKUP = 1L << 26;
 

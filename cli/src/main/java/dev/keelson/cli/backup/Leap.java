@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 
 /** Chooses the number from which a restored database's commits go on. */
 public final class Leap {
-  /** Room for 16 take-overs that the backup knows nothing of, and for the commits between them. */
-  private static final long MARGIN = TakeOver.resumeAfter(0) * 17;
+  /** Room for the take-overs that nothing tells of, and for the commits between them. */
+  private static final long MARGIN = TakeOver.resumeAfter(0) * (Limits.TAKE_OVERS_SINCE_BACKUP + 1);
 
   /** Near the highest number, each part of a leap takes at most this fraction of what is left. */
   private static final int DIVISOR = 16;

@@ -2,6 +2,7 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PromotedRestore;
+import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -220,13 +221,16 @@ public final class Restore {
   }
 
   /**
-   * Moves the commit numbers past those of the original and of the promoted restores that the
-   * folders note, before any object gets one as its version. A number that somebody kept from them
-   * is then older than the history.
+   * Moves the commit numbers past those of the original, and of the take-overs and promoted
+   * restores that the folders note, before any object gets one as its version. A number that
+   * somebody kept from them is then older than the history.
    */
   private void leap(AdminClient admin, List<ClusterFolder> folders) throws IOException {
     if (!hasLeapt(admin.database().read(View::commitNumber))) {
-      long known = contents().header().commitNumber();
+      long known =
+          Math.max(
+              contents().header().commitNumber(),
+              TakeOverNumbers.highestBeside(admin.describe().identity(), folders));
       for (ClusterFolder folder : folders) {
         for (PromotedRestore earlier : folder.promotions()) {
           known = Math.max(known, earlier.restoredAt());

@@ -83,6 +83,7 @@ public record ClusterFolder(Path path) {
     PrivateFiles.append(kinFile(), earlier.kinsAddresses());
     PrivateFiles.append(
         promotedFile(), earlier.promotions().stream().map(PromotedRestore::toLine).toList());
+    PrivateFiles.append(takeOversFile(), earlier.sharedLines(ClusterFolder::takeOversFile));
     PrivateFiles.append(
         forerunnersFile(),
         earlier.withForerunners().stream()
@@ -164,7 +165,7 @@ public record ClusterFolder(Path path) {
     return sharedLines(ClusterFolder::promotedFile).stream().flatMap(PromotedRestore::in).toList();
   }
 
-  private List<String> sharedLines(Function<ClusterFolder, Path> file) throws IOException {
+  List<String> sharedLines(Function<ClusterFolder, Path> file) throws IOException {
     Set<String> all = new LinkedHashSet<>();
     for (ClusterFolder one : withForerunners()) {
       all.addAll(lines(file.apply(one)));
@@ -621,6 +622,10 @@ public record ClusterFolder(Path path) {
 
   private Path forerunnersFile() {
     return authorityFolder().resolve("forerunners");
+  }
+
+  Path takeOversFile() {
+    return authorityFolder().resolve("take-overs");
   }
 
   private Path promotedFile() {

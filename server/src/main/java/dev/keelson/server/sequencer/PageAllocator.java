@@ -65,7 +65,7 @@ final class PageAllocator {
     if (!hasPagesLeft(shard)) {
       return new Refused(Reason.UNAVAILABLE, "No shard has pages left until another is opened");
     }
-    long first = pageNumbers.allocate(shard, ledger.shard(shard).nextPage());
+    long first = pageNumbers.allocate(shard, ledger.shard(shard).nextPage(), ledger.commitNumber());
     speculative.log(new Command.Allocate(shard, first + request.pages()));
     if (request.bytes() > 0) {
       expectedBytes.put(shard, sizeOf(shard) + Math.min(request.bytes(), Limits.TRANSACTION_BYTES));
@@ -95,6 +95,16 @@ final class PageAllocator {
             request.shard(),
             pageNumbers.provision(ledger.shard(request.shard()).nextPage(), request.nextPage())));
     return Reply.DONE;
+  }
+
+  /** Follows a leap of the commit numbers, so that sessions may keep the ids of the lost time. */
+  void skipToFloor() {
+    long floor = PageNumbers.floor(ledger.commitNumber());
+    for (int shard = 0; shard < editor.shardCount(); shard++) {
+      if (ledger.shard(shard).nextPage() < floor) {
+        speculative.log(new Command.Allocate(shard, floor));
+      }
+    }
   }
 
   /** Shards fill at different rates, so more open before the last few take all new objects. */

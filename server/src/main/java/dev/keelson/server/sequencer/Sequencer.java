@@ -509,6 +509,7 @@ final class Sequencer {
     deferred.numberAll();
     if (commitNumber > ledger.commitNumber()) {
       speculative.logAlone(new Command.SkipTo(commitNumber));
+      placer.pages().skipToFloor();
     }
     return Reply.DONE;
   }

@@ -1,6 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.protocol.Limits;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Eras;
@@ -22,12 +21,9 @@ final class TakeOverRules {
       speculative.log(new Command.Rearrange(topology.swapped(ledger.commitNumber())));
     }
     // As after a restore, so that the id of a lost object never names another.
-    PageNumbers pages = new PageNumbers(context::randomId);
     for (int shard = 0; shard < topology.shards().size(); shard++) {
-      long next = ledger.shard(shard).nextPage();
-      // An unused shard may since have begun anywhere.
-      long used = next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next + 1;
-      speculative.log(new Command.Allocate(shard, pages.provision(next, used)));
+      long next = PageNumbers.afterTakeOver(ledger.shard(shard).nextPage(), ledger.commitNumber());
+      speculative.log(new Command.Allocate(shard, next));
     }
     speculative.flush();
   }

@@ -5,11 +5,13 @@ import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PromotedRestore;
+import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TakeOver;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -86,11 +88,13 @@ final class Siblings {
   }
 
   /** Its restore leapt only past what was known then. */
-  private void leapIfBehind(AdminClient rehearsal) {
+  private void leapIfBehind(AdminClient rehearsal) throws IOException {
     long own = rehearsal.describe().restoredAt();
     long noted = all.stream().mapToLong(PromotedRestore::restoredAt).reduce(0, Math::max);
     long seen =
         rivals.reached().stream().mapToLong(node -> node.log().commitNumber()).reduce(0, Math::max);
+    long resumedAt = TakeOverNumbers.highestBeside(rehearsal.describe().identity(), folders);
+    seen = resumedAt == 0 ? seen : Math.max(seen, resumedAt + TakeOver.FEWEST_SKIPPED);
     if ((noted > 0 && !Leap.isPast(own, noted)) || (own > 0 && own <= seen)) {
       long known = Math.max(Math.max(noted, seen), rehearsal.database().history().newest());
       try {

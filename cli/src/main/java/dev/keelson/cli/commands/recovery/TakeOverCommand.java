@@ -124,6 +124,7 @@ public final class TakeOverCommand extends Subcommand {
         throw new CommandException("The old main site answers again. Stop it, and run this again.");
       }
       notes.repeat(admin);
+      notes.noteLeap(admin.describe().identity(), all.getLast());
       out()
           .printf(
               "The site took over from commit %d, and commits go on from %d.%n"

@@ -4,11 +4,13 @@ import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.cli.deploy.WithdrawalNotes;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TakeOver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -73,6 +75,13 @@ record TakeOverNotes(ClusterFolder given, @Nullable Path credentials, PrintWrite
       }
     }
     LostWithdrawals.repeat(LostWithdrawals.notedIn(folders), admin, out);
+  }
+
+  /** Tells later restores of earlier backups how far the commit numbers have leapt. */
+  void noteLeap(long database, TakeOver last) throws IOException {
+    for (ClusterFolder folder : given.issuersOf(credentials)) {
+      TakeOverNumbers.note(folder, database, last.resumedAt());
+    }
   }
 
   private static Set<String> revokedIn(List<ClusterFolder> folders) throws IOException {
