@@ -1,15 +1,61 @@
 # A group gets only its own roots
 
-**This was undone,** and is kept as [a diff](a-group-gets-its-own-roots.diff). All groups still read all roots, as in [areas](areas.md).
+This holds. It is the third design: the first was built and undone, and the second stayed on paper. Both are below.
 
-An independent model tester broke it in two ways, each worse than the leak:
+## The problem
+
+Roots hash into 64 buckets on one page, which every client read whole. So a group saw the names of all ships. Sending it less under the same ids gives one version two values, and that lost data.
+
+## The design
+
+**What a group is sent has ids of its own.** Page 1 of every shard but the first was unused. In an area's first shard it is now that area's page of roots: the same 64 buckets with the same version numbers, but only the roots that lead into the area, and the library's four fixed ones.
+
+No replica stores it. The gateway turns a request for it into one for the stored page, and turns the answer back (`AreaRoots`). So tracking, validation, reservations and the history work on stored buckets as before, and stored data, undo, export and backup are unchanged.
+
+A value depends on its id and version alone, and not on who asks. Everything else follows from that, with no rule of its own:
+
+| case | what happens |
+|---|---|
+| A withdrawal | The page lies in the area, so caches, cache files and site nodes erase it with the rest |
+| A grant | There is one more page to read. No cached one is outdated, and nothing is stored again, so any release's `area grant` will do |
+| A writer with a group's cache file | It looks only at the stored page, which the file lacks. It checks the area's page like any other, so gateways serve that to all clients |
+| Site nodes, recent and offline views, watches | It is a page like any other |
+| A lost list of areas beside the cache file | Roots are unavailable offline, and never wrong |
+
+A lookup tries the areas' pages in turn. `AreaRootsLoader` fetches a newly granted one at once, so that lookups still work offline. An editing session keeps naming a root's leaf by its stored bucket, so session files are unchanged.
+
+**A name outside the group's list is denied,** whether or not it exists. A denial must not read as absence, and telling the two apart would let a group try names.
+A body that was denied, or listed the roots, on rights that turn out stale runs again. That also mends a `get` in a newly granted area by a client that had been disconnected.
+
+**It begins with cluster version 0.8,** so at once in a new cluster, and at `upgrade finish` in an older one. A group's programs and site nodes of 0.7.0 are then turned away, with an error that says to upgrade. It is the group that chooses its library, so nothing less closes the leak. The firm's programs of 0.7.0 go on.
+
+## Options, all on paper
+
+| option | why not |
+|---|---|
+| One derived page for each group, numbered by a hash of its rights | A lookup reads one page. But no range of ids is free for a hash, and each grant would outdate the page |
+| A derived page for each shard | A large ship has many, and each new shard would break lookups offline |
+| Send the buckets' versions without values, and the values by a new request | The answers need a place of their own in the cache, the cache file, the offline picture and site nodes |
+| Encrypt each entry with its area's key | A group would keep the key after a withdrawal |
+| Store buckets in each area | Writers of 0.7.0 would not keep them |
+
+## What it costs, and leaves
+
+- A group's lookup reads one bucket for each of its areas, at most. Each of its sessions begins with one fetch, unless the pages are cached. Other clients pay one comparison for each page that they fetch. None of that was timed.
+- At `upgrade finish` a group's site node erases its cache, since it holds the stored page.
+- A group still sees when one of the 64 buckets changes, and whether it is large.
+- A root that is set to an id in a shard that does not exist yet joins its area's page only in the bucket's next version, for clients that had cached it. Until then they are denied it.
+
+A cluster of three nodes of 0.7.0 was upgraded under running programs. The group's new library and the firm's old one had no error, and their followed queries went on. The group's old library got the refusal. A writer of 0.7.0 then set 100 roots with the group's cache file: all 601 were there, and the group saw its 101.
+
+## The first design, which was undone
+
+It is kept as [a diff](a-group-gets-its-own-roots.diff). An independent model tester broke it in two ways, each worse than the leak:
 
 - **Lost roots.** A cache file that a group had filled was used with a writer's credentials. The cut buckets had current versions, so that writer's `setRoot` deleted the other roots of its bucket, 11 of 500, with no error. Emptying the cache when the group changes mended that, but not for clients of 0.7.0, or for a cache file that had lost the file beside it.
 - **Missing roots.** After a grant by 0.7.0's command, or an interrupted one, a group was told that a granted root was absent or denied.
 
 Both come from one version with two values. A next try should give each area buckets of its own, in its own shards, so that nothing is cut. That is a new stored format.
-
-## The design that was undone
 
 A root's name often names a ship or a customer. Hiding it in the library would hide nothing from a program that reads the bytes, so the gateway takes the entries out of each bucket that it sends to a group (`ShownRoots`). That breaks the rule that a version has one value, in two places.
 
@@ -28,7 +74,7 @@ A root's name often names a ship or a customer. Hiding it in the library would h
 
 **What remains.** A group sees that some bucket changed, and the library's four fixed roots.
 
-## A second look, on paper
+## The second, on paper
 
 Nothing was built, since each design fails on 0.7.0's clients, which a group may run and which know only the 64 shared buckets. A node can give such a client one of three things:
 

@@ -42,7 +42,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subcontractor's tools work on its own ship, and on nothing else. */
 class AreasTest extends RestoreFixture {
@@ -177,7 +176,7 @@ class AreasTest extends RestoreFixture {
     }
     keelson("backup", scratch.resolve("stolen"), as(bob)).failsWith("may not take a backup");
     keelson("area", "grant", "ferry", "others", "read", as(bob)).failsWith("may not");
-    assertThat(keelson("roots", as(bob)).succeeds()).contains("outside your areas");
+    assertThat(keelson("roots", as(bob)).succeeds()).contains("ferry").doesNotContain("frigate");
     assertThat(keelson("log", as(bob)).succeeds()).doesNotContain("classified");
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, "--root=ferry", as(bob)).succeeds();
@@ -251,20 +250,10 @@ class AreasTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All ships' roots share their buckets",
-      withExceptions = NameLeakedException.class)
   void groupIsSentNoRootsOfOtherShips() {
     Set<String> sent = connect(bob).read(view -> ((BaseView) view).allRoots().keySet());
 
-    assertThat(sent).contains("ferry");
-    if (sent.contains("frigate")) {
-      throw new NameLeakedException();
-    }
-  }
-
-  private static final class NameLeakedException extends RuntimeException {
-    private static final long serialVersionUID = 1;
+    assertThat(sent).containsExactly("ferry", "keelson.tables");
   }
 
   @Test

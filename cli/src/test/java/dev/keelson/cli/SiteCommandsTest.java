@@ -10,6 +10,7 @@ import dev.keelson.cli.local.LocalSite;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.Client;
 import dev.keelson.objects.Keelson;
@@ -32,6 +33,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -188,6 +190,13 @@ class SiteCommandsTest {
                         bob)
                     .succeeds())
             .contains("Loaded 1 ");
+
+        for (long target : new long[] {part, leading, secret, part}) {
+          firm.write(tx -> tx.setRoot("moving", target));
+          assertThat(member.read(View::roots))
+              .isEqualTo(target == secret ? Map.of() : Map.of("moving", target));
+        }
+        assertThat(member.session.hasSite()).isTrue();
 
         Run.keelson("area", "grant", "ferry", "yard", "none", at).succeeds();
 

@@ -47,10 +47,14 @@ public interface View {
    */
   long version(long id);
 
-  /** The object that has this name, if any. */
+  /**
+   * The object that has this name, if any.
+   *
+   * @throws AccessDeniedException for a group, unless the name is among its {@link #roots}
+   */
   OptionalLong root(String name);
 
-  /** All named roots, sorted by name. */
+  /** All named roots, sorted by name. A group gets those that lead into its areas. */
   Map<String, Long> roots();
 
   /**

@@ -55,6 +55,11 @@ public final class Ids {
     return page & ((1L << PAGE_BITS) - 1);
   }
 
+  /** Whether it is {@link #ROOT_PAGE}, or may be an {@linkplain RootBuckets area's}. */
+  public static boolean isRootPage(long page) {
+    return pageNumber(page) == ROOT_PAGE && isValidPage(page);
+  }
+
   /** The lowest id of a shard, which no object has. */
   public static long firstOf(int shard) {
     return of(pageOf(shard, 0), 0);

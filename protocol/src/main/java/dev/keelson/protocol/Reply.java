@@ -45,15 +45,16 @@ public sealed interface Reply {
    */
   @Tag(230)
   @Since(FormatVersion.V0_7)
-  record Scope(String group, Areas areas) implements Reply {
-    public static final Scope FULL = new Scope("", Areas.NONE);
+  record Scope(String group, Areas areas, @Since(FormatVersion.V0_8) boolean hasOwnRoots)
+      implements Reply {
+    public static final Scope FULL = new Scope("", Areas.NONE, false);
 
     public static Scope of(Rights rights) {
-      return new Scope(rights.group(), rights.areas());
+      return new Scope(rights.group(), rights.areas(), rights.hasOwnRoots());
     }
 
     public Rights rights() {
-      return new Rights(group, areas);
+      return new Rights(group, areas, hasOwnRoots);
     }
   }
 

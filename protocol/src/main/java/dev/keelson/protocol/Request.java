@@ -283,6 +283,15 @@ public sealed interface Request {
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
+      return with(reads, deferredReads, writes, bases);
+    }
+
+    public Commit withReads(ObjectSet reads, List<DeferredRead> deferredReads) {
+      return with(reads, deferredReads, writes, bases);
+    }
+
+    private Commit with(
+        ObjectSet reads, List<DeferredRead> deferredReads, List<Write> writes, List<Held> bases) {
       return new Commit(
           id,
           snapshot,
@@ -513,6 +522,19 @@ public sealed interface Request {
 
     public boolean covers(long id) {
       return shared.contains(id) || exclusive.contains(id);
+    }
+
+    public Reserve withShared(ObjectSet shared) {
+      return new Reserve(
+          reservation,
+          shared,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          wanted,
+          defers,
+          firm,
+          slowMillis);
     }
 
     public Reserve withNothingWanted() {

@@ -9,14 +9,14 @@ import java.util.Map;
 
 /**
  * What one group may do with each page, and which area each shard is in. A client that has no group
- * is not restricted. All groups may read the roots, and none may change them.
+ * is not restricted. No group may change the roots.
  */
 public final class Rights {
   /** As an area's name, this stands for the shards that are in none. */
   public static final String NO_AREA = "";
 
   /** Those of a client that has not been told any. */
-  public static final Rights FULL = new Rights("", Areas.NONE);
+  public static final Rights FULL = new Rights("", Areas.NONE, false);
 
   private final String group;
   private final Areas areas;
@@ -24,10 +24,21 @@ public final class Rights {
   private final BitSet readable = new BitSet();
   private final BitSet writable = new BitSet();
 
-  /** The group is empty for a client that has none. */
-  public Rights(String group, Areas all) {
+  private final boolean hasOwnRoots;
+  private final List<Long> rootPages;
+
+  /**
+   * @param group empty for a client that has none
+   * @param groupsHaveOwnRoots whether the cluster's version gives groups their areas' roots only
+   */
+  public Rights(String group, Areas all, boolean groupsHaveOwnRoots) {
     this.group = group;
     this.areas = group.isEmpty() ? all : all.seenBy(group);
+    this.hasOwnRoots = groupsHaveOwnRoots && isRestricted();
+    this.rootPages =
+        hasOwnRoots
+            ? areas.all().stream().map(RootBuckets::pageOf).toList()
+            : List.of(Ids.ROOT_PAGE);
     for (Area area : areas.all()) {
       boolean writes = area.rightOf(group) == Right.WRITE;
       for (int shard : area.shards()) {
@@ -51,12 +62,24 @@ public final class Rights {
     return areas;
   }
 
+  /**
+   * Whether it reads {@linkplain RootBuckets its areas' pages of roots}, and not the stored one.
+   */
+  public boolean hasOwnRoots() {
+    return hasOwnRoots;
+  }
+
+  /** The pages in which it looks for roots. */
+  public List<Long> rootPages() {
+    return rootPages;
+  }
+
   public boolean mayRead(long page) {
-    return !isRestricted() || page == Ids.ROOT_PAGE || isIn(readable, page);
+    return !isRestricted() || (page == Ids.ROOT_PAGE ? !hasOwnRoots : isIn(readable, page));
   }
 
   public boolean mayWrite(long page) {
-    return !isRestricted() || isIn(writable, page);
+    return !isRestricted() || (isIn(writable, page) && !Ids.isRootPage(page));
   }
 
   public boolean mayEveryoneRead(int shard) {
@@ -92,7 +115,7 @@ public final class Rights {
 
   /** The refusal to use an object. It does not say whether there is one. */
   public Reply.Refused denial(long id, Right needed) {
-    String what = Ids.page(id) == Ids.ROOT_PAGE ? "the roots" : "object " + id;
+    String what = Ids.isRootPage(Ids.page(id)) ? "the roots" : "object " + id;
     return new Reply.Refused(
         Reply.Reason.DENIED,
         "The group %s may not %s %s"
@@ -102,7 +125,7 @@ public final class Rights {
   /** The refusal of a query for a page that the group may not read. */
   public Reply.Refused denialOf(PageQuery query) {
     long first = Ids.of(query.page(), 0);
-    return query.wantsOneSlot()
+    return query.wantsOneSlot() || Ids.isRootPage(query.page())
         ? denial(first + Long.numberOfTrailingZeros(query.mask()), Right.READ)
         : new Reply.Refused(
             Reply.Reason.DENIED,

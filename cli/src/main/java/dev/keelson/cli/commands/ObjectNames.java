@@ -2,6 +2,7 @@ package dev.keelson.cli.commands;
 
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Units;
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
@@ -13,7 +14,14 @@ public final class ObjectNames {
   private ObjectNames() {}
 
   public static long idOf(View view, String name) {
-    return view.root(name).orElseGet(() -> parseId(name));
+    try {
+      return view.root(name).orElseGet(() -> parseId(name));
+    } catch (AccessDeniedException noRootOfItsOwn) {
+      if (name.matches("[0-9]+")) {
+        return parseId(name);
+      }
+      throw noRootOfItsOwn;
+    }
   }
 
   /** An object's type, or what it is instead. */

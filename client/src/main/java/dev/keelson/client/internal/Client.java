@@ -44,6 +44,7 @@ import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.UpdateAttempt;
+import dev.keelson.client.internal.view.AreaRootsLoader;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OfflineView;
@@ -134,6 +135,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     session.addParticipant(watches);
     session.addParticipant(revalidator);
     session.addParticipant(refiller);
+    session.addParticipant(new AreaRootsLoader(session));
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
     keptSessions = new KeptSessions(transactions, this::history, path);

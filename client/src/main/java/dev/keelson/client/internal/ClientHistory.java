@@ -32,7 +32,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,14 +176,17 @@ final class ClientHistory implements History {
         id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
   }
 
-  static long[] rootBuckets() {
-    return IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
+  static LongStream rootBuckets(PastReads reads) {
+    return reads.cache().rootPages().stream()
+        .flatMapToLong(page -> LongStream.range(Ids.of(page, 0), Ids.of(page + 1, 0)));
   }
 
   private static Map<String, Long> rootsAt(PastReads reads, long commit) {
     Map<String, Long> roots = new HashMap<>();
     reads.forEachObject(
-        commit, rootBuckets(), (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+        commit,
+        rootBuckets(reads).toArray(),
+        (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
     return roots;
   }
 

@@ -39,7 +39,8 @@ final class Differences {
   static Stream<Change> between(PastReads reads, long from, long to) {
     for (long commit : new long[] {from, to}) {
       reads.checkHappened(commit);
-      reads.objects(commit, Ids.of(Ids.ROOT_PAGE, 0)); // Fails now if it is too old.
+      // Fails now if it is too old.
+      reads.objects(commit, ClientHistory.rootBuckets(reads).limit(1).toArray());
     }
     Stream<Change> forward =
         Streams.until(new Differences(reads, Math.min(from, to), Math.max(from, to))::next);

@@ -42,7 +42,7 @@ record UndoBaselines(PastReads reads, long commit) {
     LongStream.Builder deleted = LongStream.builder();
     reads.forEachObject(
         commit,
-        ClientHistory.rootBuckets(),
+        ClientHistory.rootBuckets(reads).toArray(),
         (id, copy) -> {
           if (copy.number() == commit) {
             written.add(id);

@@ -28,11 +28,14 @@ final class AreaAccess {
   /** What the sessions were last told of. */
   private Areas seen;
 
+  private boolean hadOwnRoots;
+
   AreaAccess(LedgerView feed, Sessions sessions, ClientReleases releases) {
     this.releases = releases;
     this.feed = feed;
     this.sessions = sessions;
     this.seen = feed.ledger().areas();
+    this.hadOwnRoots = feed.ledger().givesGroupsOwnRoots();
   }
 
   /** The denial of a request, or null. */
@@ -62,15 +65,21 @@ final class AreaAccess {
   @SuppressWarnings("ReferenceEquality") // It runs for every commit.
   void catchUp() {
     Areas before = seen;
+    boolean ownRootsBefore = hadOwnRoots;
     seen = feed.ledger().areas();
-    if (seen == before) {
+    hadOwnRoots = feed.ledger().givesGroupsOwnRoots();
+    if (seen == before && hadOwnRoots == ownRootsBefore) {
       return;
     }
     Map<String, Rights> earlier = new HashMap<>();
     for (Session session : List.copyOf(sessions.all())) {
       Rights now = rightsOf(session);
-      Rights old = earlier.computeIfAbsent(now.group(), group -> new Rights(group, before));
-      if (!now.includes(old)) {
+      Rights old =
+          earlier.computeIfAbsent(now.group(), group -> new Rights(group, before, hadOwnRoots));
+      // One that is outdated ends once its calls have been answered.
+      boolean losesStoredRoots =
+          now.hasOwnRoots() && !ownRootsBefore && session.open && !releases.isOutdated(session);
+      if (!now.includes(old) || losesStoredRoots) {
         sessions.close(session);
       } else if (session.open
           && !releases.isOutdated(session)

@@ -387,7 +387,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         workstations.onHeartbeat(session, heartbeat);
         heartbeats.onHeartbeat(session, call, heartbeat);
       }
-      case Request.Forget forget -> sessions.interest().forget(session, forget);
+      case Request.Forget forget ->
+          sessions.interest().forget(session, session.roots.toStored(forget));
       case Request.Release release -> {
         session.turns.onEnded(release.reservation(), context.now());
         forwarder.release(session, release.reservation());
@@ -423,7 +424,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             && doubt.needsVetting(session.link.principal(), local)) {
           vetAndServe(session, call, local);
         } else {
-          serve(session, call, request);
+          serve(session, call, session.roots.toStored(call, request));
         }
       }
     }

@@ -325,7 +325,12 @@ public final class Ledger {
 
   /** Those of a group, or with an empty name those of a client that has none. */
   public Rights rightsOf(String group) {
-    return rights.computeIfAbsent(group, _ -> new Rights(group, areas));
+    return rights.computeIfAbsent(group, _ -> new Rights(group, areas, givesGroupsOwnRoots()));
+  }
+
+  /** Clients of earlier releases know only the stored roots. */
+  public boolean givesGroupsOwnRoots() {
+    return version().includes(FormatVersion.V0_8);
   }
 
   /**
@@ -749,6 +754,7 @@ public final class Ledger {
       case Command.Upgrade(int format) -> {
         boolean claimsHadGroups = version().includes(FormatVersion.V0_8);
         releases = new Releases(format, releases.oldestClient());
+        rights.clear();
         if (!claimsHadGroups && version().includes(FormatVersion.V0_8)) {
           claims.assignGroups(clients.groupsByName());
           endWhatRightsForbid();

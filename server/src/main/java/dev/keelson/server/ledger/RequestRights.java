@@ -9,6 +9,7 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.RootBuckets;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
 import java.util.Objects;
@@ -40,13 +41,13 @@ public final class RequestRights {
               .map(rights::denialOf)
               .findFirst()
               .orElse(null);
-      case Request.Watch(ObjectSet objects) -> check(objects, Right.READ);
+      case Request.Watch(ObjectSet objects) -> checkVersionsOf(objects);
       case Request.Versions versions -> check(LongStream.of(versions.id()), Right.READ);
       case Request.VersionsAt versions -> check(Arrays.stream(versions.ids()), Right.READ);
       case Request.Inspect(long id) -> check(LongStream.of(id), Right.READ);
       case Request.Commit commit -> check(commit);
       case Request.Reserve reserve ->
-          first(check(reserve.exclusive(), Right.WRITE), check(reserve.shared(), Right.READ));
+          first(check(reserve.exclusive(), Right.WRITE), checkVersionsOf(reserve.shared()));
       case Request.Lock lock -> check(lock.objects(), Right.WRITE);
       // Such bytes open shards, for a load that could never get its root.
       case Request.Allocate allocate when allocate.bytes() > 0 -> denial("copy or import");
@@ -106,10 +107,15 @@ public final class RequestRights {
   private @Nullable Refused check(Request.Commit commit) {
     return first(
         check(commit.writes().stream().mapToLong(Write::id), Right.WRITE),
-        check(commit.reads(), Right.READ),
+        checkVersionsOf(commit.reads()),
         check(commit.bases().stream().mapToLong(Request.Held::id), Right.READ),
         check(commit.deferredReads().stream().mapToLong(Request.DeferredRead::id), Right.READ),
         check(Arrays.stream(commit.wholes()), Right.READ));
+  }
+
+  /** The stored buckets have the versions of every area's, so a gateway names them instead. */
+  private @Nullable Refused checkVersionsOf(ObjectSet objects) {
+    return check(objects.without(RootBuckets.STORED), Right.READ);
   }
 
   private @Nullable Refused check(ClaimCall call) {

@@ -21,6 +21,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
+import dev.keelson.protocol.RootBuckets;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
@@ -30,6 +31,7 @@ import dev.keelson.server.wire.PeerMessage.Decide;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +41,8 @@ import org.junit.jupiter.api.Test;
 class AreaGuardsTest {
   /** Is in every value, message and name that the group must never be sent. */
   private static final String SECRET = "classified";
+
+  private static final long BUCKET = Ids.of(Ids.ROOT_PAGE, 3);
 
   private final Cluster cluster = new Cluster();
   private final Client admin = cluster.connect(1, "admin");
@@ -109,8 +113,78 @@ class AreaGuardsTest {
     assertRefused(member.ask(new Request.Allocate(0, 1, 0, "catalogue")), Reason.DENIED);
     assertRefused(member.ask(new Request.Allocate(0, 1, 1 << 20, "ship")), Reason.DENIED);
     long root = Ids.of(Ids.ROOT_PAGE, 0);
-    assertThat(member.fetch(member.through, pageOf(root))).hasSize(1);
+    assertThat(member.fetch(member.through, pageOf(bucketIn(ship)))).hasSize(1);
     assertRefused(member.ask(member.transaction(put(root, "x"))), Reason.DENIED);
+    assertRefused(member.ask(member.transaction(blind(bucketIn(ship), "x"))), Reason.DENIED);
+  }
+
+  @Test
+  void storedRootsAndThoseOfOtherAreasAreNeverSent() {
+    long number = storeRoots(Map.of("ship", ship, SECRET, other, SECRET + 2, outside));
+    member.ask(Request.Sync.PLAIN);
+
+    for (long id : new long[] {BUCKET, bucketIn(other), bucketIn(outside)}) {
+      assertRefused(member.ask(new Request.Fetch(number, List.of(pageOf(id)))), Reason.DENIED);
+      assertRefused(member.ask(new Request.Versions(id, number, 10)), Reason.DENIED);
+      assertRefused(
+          member.ask(new Request.VersionsAt(new long[] {id}, new long[] {number}, 1000)),
+          Reason.DENIED);
+      member.ask(new Request.Sync(List.of(new Request.Held(id, 0)), Request.Sync.NOW));
+    }
+    member.ask(new Request.Scan(number, 0));
+  }
+
+  @Test
+  void areasBucketHasOneValueForEveryClient() {
+    long number = storeRoots(Map.of("ship", ship, "valve", catalogue, SECRET, other));
+
+    for (Client client : List.of(member, firm)) {
+      client.ask(Request.Sync.PLAIN);
+      assertThat(client.fetch(number, pageOf(bucketIn(catalogue)), pageOf(bucketIn(ship))))
+          .extracting(image -> RootBuckets.decode(image.versions().getFirst().bytes()))
+          .containsExactly(Map.of("valve", catalogue), Map.of("ship", ship));
+      var _ =
+          client.send(
+              new Request.Forget(new long[] {Ids.ROOT_PAGE, Ids.page(bucketIn(catalogue))}));
+    }
+    long later = storeRoots(Map.of(SECRET, other));
+
+    for (Client client : List.of(member, firm)) {
+      client.ask(Request.Sync.PLAIN);
+      assertThat(client.changes)
+          .anyMatch(one -> one.id() == bucketIn(ship) && one.number() == later);
+    }
+  }
+
+  @Test
+  void readOfAnAreasBucketIsValidated() {
+    Request.Commit stale =
+        member.transaction(put(ship, "x")).withReads(ObjectSet.of(ship, bucketIn(ship)), List.of());
+    long number = storeRoots(Map.of(SECRET, other));
+
+    var conflict = (Reply.Conflict) member.ask(stale);
+
+    assertThat(conflict.newer())
+        .singleElement()
+        .matches(one -> one.id() == bucketIn(ship) && one.number() == number);
+  }
+
+  @Test
+  void onlyAGroupNeedsAClientThatKnowsTheAreasRoots() {
+    member.release = ReleaseNumber.parse("0.7.0");
+    firm.release = member.release;
+
+    assertRefused(member.ask(member.transaction(blind(ship, "x"))), Reason.OUTDATED);
+    firm.commit(blind(ship, "x"));
+  }
+
+  private long storeRoots(Map<String, Long> roots) {
+    return admin.commit(new Write(BUCKET, Write.Kind.BLIND, RootBuckets.encode(roots)));
+  }
+
+  /** {@link #BUCKET} on the page of roots of this object's area. */
+  private static long bucketIn(long object) {
+    return Ids.firstOf(Ids.shard(object)) + BUCKET;
   }
 
   @Test

@@ -193,10 +193,17 @@ public final class Cache {
     return rights;
   }
 
-  /** Like {@link #rights}, but an earlier run's until then. They only place new objects. */
+  /**
+   * Like {@link #rights}, but an earlier run's until then. They place new objects, and find roots.
+   */
   public Rights knownRights() {
     Rights told = rights;
     return told != null ? told : Objects.requireNonNullElse(remembered, Rights.FULL);
+  }
+
+  /** The pages in which this client looks for roots. Needs no lock. */
+  public List<Long> rootPages() {
+    return knownRights().rootPages();
   }
 
   /** Whether {@link #knownRights} tells the area of each cached page. */

@@ -150,7 +150,7 @@ public final class Granularity {
     boolean whole =
         samples == null
             || samples.pays
-            || id == Ids.ROOT_PAGE
+            || Ids.isRootPage(id)
             || (roomy && (batchPages <= FEW_PAGES || Long.bitCount(known) >= ROOMY_SLOTS));
     return whole ? ~known : wanted | (displaced.maskOf(id) & ~known);
   }

@@ -475,7 +475,7 @@ public final class Page {
       int slot = Long.numberOfTrailingZeros(slots);
       slots &= slots - 1;
       noteWithheld(slot, head);
-      boolean isUsed = head.number() != 0 || id == Ids.ROOT_PAGE;
+      boolean isUsed = head.number() != 0 || Ids.isRootPage(id);
       wantedSlots |= isUsed && !head.isWithheld() ? 1L << slot : 0;
       if (head.isPackable()) {
         fresh.append(slot, head);

@@ -1,19 +1,20 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.client.Transaction;
+import dev.keelson.protocol.RootBuckets;
 
 /** The roots that the library keeps for itself. An application can neither set nor remove one. */
 public final class ReservedRoots {
   /** Is set with the first table, and stays. Without it, no write asks what it replaces. */
-  public static final String TABLES = "keelson.tables";
+  public static final String TABLES = RootBuckets.TABLES;
 
-  public static final String ALTERNATIVES = "keelson.alternatives";
+  public static final String ALTERNATIVES = RootBuckets.ALTERNATIVES;
 
   /** Is set when the first session's file is opened after a restore or a rollback, and stays. */
-  public static final String SEALS = "keelson.seals";
+  public static final String SEALS = RootBuckets.SEALS;
 
   /** A root while a restore is under way, or after it was interrupted. */
-  public static final String UNFINISHED_RESTORE = "keelson.unfinished-restore";
+  public static final String UNFINISHED_RESTORE = RootBuckets.UNFINISHED_RESTORE;
 
   // These begin the names of the journals' roots.
   public static final String UNFINISHED_IMPORT = "keelson.unfinished-import.";

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.FormatVersion;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AreasFile {
   private static final Codec<Reply.Scope> CODEC =
-      Codec.of(Reply.Scope.class).at(FormatVersion.V0_7);
+      Codec.of(Reply.Scope.class).at(FormatVersion.V0_8);
 
   private static final System.Logger LOG = System.getLogger(AreasFile.class.getName());
 
@@ -32,10 +33,11 @@ final class AreasFile {
     path = cacheFile.toAbsolutePath().resolveSibling(cacheFile.getFileName() + ".keelson-areas-1");
   }
 
-  /** Null if it cannot be read. */
-  @Nullable Rights read() {
+  /** Null if it cannot be read, or has only the areas of a group that the client is not in. */
+  @Nullable Rights read(Platform client) {
     try {
-      return CODEC.decode(Files.readAllBytes(path)).rights();
+      Rights rights = CODEC.decode(Files.readAllBytes(path)).rights();
+      return !rights.isRestricted() || client.mayBeIn(rights.group()) ? rights : null;
     } catch (NoSuchFileException e) {
       return Rights.FULL;
     } catch (IOException | MalformedException e) {

@@ -390,7 +390,7 @@ public final class CacheFile implements Session.Participant {
       startAfresh(saving);
       erasure.removeUnlessNeeded();
     }
-    saving.remember(areas.read());
+    saving.remember(areas.read(session.platform));
     loader.restorePicture(saving, ownCommit);
     loader.begin(saving, atOnce);
     upkeep.start();

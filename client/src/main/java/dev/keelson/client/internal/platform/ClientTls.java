@@ -80,6 +80,11 @@ final class ClientTls {
     this.rehearsal = rehearsal;
   }
 
+  /** Empty if the credentials have a role. */
+  String group() {
+    return Credentials.subjectOf(credentials.get().certificate()).group();
+  }
+
   /** The listener hears of progress while the nodes are polled. */
   SocketLink.Security forLink(String address, Platform.Listener listener) {
     return new Handshake(address, listener);

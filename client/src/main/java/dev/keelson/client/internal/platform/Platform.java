@@ -31,6 +31,11 @@ public interface Platform {
   /** Starts a connection and returns at once. Calls may be sent before it is up. */
   Link connect(String address, Hello.Client hello, Listener listener);
 
+  /** False if the client's credentials show that it is not in this group. */
+  default boolean mayBeIn(String group) {
+    return true;
+  }
+
   /** Like {@link #connect}. With TLS, the other side must have that site node's certificate. */
   default Link connectToSite(SiteAddress site, Hello.Client hello, Listener listener) {
     return connect(site.address(), hello, listener);

@@ -62,6 +62,11 @@ public final class SocketPlatform implements Platform {
   }
 
   @Override
+  public boolean mayBeIn(String group) {
+    return tls != null && tls.group().equals(group);
+  }
+
+  @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
     return dial(address, tls == null ? null : tls.forLink(address, listener), hello, listener);
   }

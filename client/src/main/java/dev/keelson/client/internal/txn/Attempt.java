@@ -102,6 +102,9 @@ public class Attempt extends OnlineView {
   /** Those that have probably changed since the cache last moved, or soon will. */
   private final ObjectSet hotObjects;
 
+  /** As the body began. A group has one for each area that it may read. */
+  private final List<Long> rootPages = cache.rootPages();
+
   private @Nullable Deadline deadline;
   private long indexedPage = NO_PAGE;
   private int pageIndex;
@@ -324,6 +327,11 @@ public class Attempt extends OnlineView {
   /** Whether the attempt sees every commit that was acknowledged before the caller's call. */
   protected final boolean isConfirmed() {
     return snapshot() >= present;
+  }
+
+  /** Whether the body may have been denied, or shown too few roots, by rights that were stale. */
+  final boolean ranOnOtherRights() {
+    return !rootPages.equals(cache.rootPages());
   }
 
   final boolean isKnownStale() {

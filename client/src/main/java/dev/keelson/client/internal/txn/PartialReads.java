@@ -46,7 +46,7 @@ public final class PartialReads {
 
   /** Is told of every read. One that is not for a name or a part uses the whole object. */
   void onRead(long id) {
-    if (Ids.page(id) == Ids.ROOT_PAGE) {
+    if (Ids.isRootPage(Ids.page(id))) {
       roots().onLocated(id);
     } else {
       onDecodedRead(id);

@@ -26,7 +26,7 @@ final class RootNames {
   /** By bucket, what each name that was read or changed meant at the snapshot. */
   private final Map<Long, Map<String, @Nullable Long>> found = new HashMap<>();
 
-  /** The slots of the buckets that were read other than by name. */
+  /** The slots of the buckets that were read other than by name, on any page of roots. */
   private long readWhole;
 
   private boolean readingByName;
@@ -42,8 +42,7 @@ final class RootNames {
     readWhole |= readingByName ? 0 : Ids.bit(bucket);
   }
 
-  @Nullable Long get(String name) {
-    long id = Roots.bucketOf(name);
+  @Nullable Long get(String name, long id) {
     Long target =
         writes.roots(id) instanceof RootBucket changed ? changed.get(name) : read(id).get(name);
     Map<String, @Nullable Long> names = found.computeIfAbsent(id, key -> new HashMap<>());
@@ -55,10 +54,10 @@ final class RootNames {
 
   /** Given null, removes the name. */
   void set(String name, @Nullable Long target) {
-    if (Objects.equals(get(name), target)) {
+    long id = Roots.bucketOf(name);
+    if (Objects.equals(get(name, id), target)) {
       return;
     }
-    long id = Roots.bucketOf(name);
     RootBucket bucket = writes.roots(id);
     bucket = bucket == null ? new RootBucket(read(id)) : bucket;
     writes.putRoots(id, bucket, bucket.lengthWith(name, target));

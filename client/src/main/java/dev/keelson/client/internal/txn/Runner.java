@@ -213,7 +213,7 @@ public final class Runner {
       if (attempt.isConfirmed()) {
         use.close(); // No change to its pages can matter to it now.
       }
-      boolean committed = attempt.commitReadOnly();
+      boolean committed = attempt.commitReadOnly() && !(first && attempt.ranOnOtherRights());
       if (first) {
         boolean failed = !committed && !attempt.hasRiskedOldCopy();
         reads.record(computeNanos, present != Attempt.NO_READ_INDEX, failed);
@@ -345,7 +345,7 @@ public final class Runner {
       value = deadline.excluding(() -> shared.bodies.<T>run(attempt, () -> body.apply(attempt)));
     } catch (Throwable thrown) {
       attempt.endBy(deadline);
-      if (!attempt.wasInterrupted() && stands(thrown, attempt)) {
+      if (!attempt.wasInterrupted() && stands(thrown, attempt) && !attempt.ranOnOtherRights()) {
         throw thrown;
       }
       return null;

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
@@ -18,11 +19,13 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.txn.CommitHook.LateWrites;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
@@ -562,7 +565,13 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     change(
         () -> {
           checkOpen();
-          partialReads.roots().set(name, id);
+          Rights rights = cache.knownRights();
+          if (!rights.hasOwnRoots()) {
+            partialReads.roots().set(name, id);
+          } else if (id == null || !id.equals(allRoots().get(name))) {
+            throw new AccessDeniedException(
+                rights.denial(Roots.bucketOf(name), Areas.Right.WRITE).message());
+          }
         });
   }
 

@@ -390,9 +390,8 @@ public abstract class UpdateAttempt extends Attempt {
   }
 
   @Override
-  protected @Nullable Long findRoot(String name) {
-    checkOpen();
-    return partialReads.roots().get(name);
+  protected @Nullable Long findRoot(String name, long bucket) {
+    return partialReads.roots().get(name, bucket);
   }
 
   /** Only where a conflict would reach the application. The body of an update just runs again. */

@@ -4,6 +4,7 @@ import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +61,11 @@ final class WriteProtection {
   }
 
   private boolean mayHaveAlternatives() {
-    return committed.inspect(Roots.bucketOf(ReservedRoots.ALTERNATIVES)) instanceof byte[] bucket
-        && Roots.DECODER.decode(bucket).containsKey(ReservedRoots.ALTERNATIVES);
+    String name = ReservedRoots.ALTERNATIVES;
+    List<Long> pages = view.cache.rootPages();
+    return !pages.isEmpty()
+        && committed.inspect(Roots.bucketOf(name, pages.getFirst())) instanceof byte[] bucket
+        && Roots.DECODER.decode(bucket).containsKey(name);
   }
 
   private void check(long id, byte[] bytes, int from, int to) {

@@ -15,6 +15,7 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
+import dev.keelson.protocol.RootBuckets;
 import java.nio.Buffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -289,12 +290,13 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   public final OptionalLong root(String name) {
     long outer = viewLock.acquire();
     try {
-      Long id;
-      if (rootsByName() instanceof NamedRoots named) {
-        checkOpen();
-        id = named.get(name);
-      } else {
-        id = findRoot(name);
+      checkOpen();
+      Long id = rootsByName() instanceof NamedRoots named ? named.get(name) : findRoot(name);
+      Rights rights = cache.knownRights();
+      if (id == null && rights.hasOwnRoots() && !RootBuckets.isPublic(name)) {
+        // It is not told which roots there are outside, so it cannot call one absent.
+        throw new AccessDeniedException(
+            "The areas of the group %s have no root %s".formatted(rights.group(), name));
       }
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     } finally {
@@ -307,9 +309,13 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     Map<String, Long> roots = allRoots();
     roots.keySet().removeIf(Roots::isHidden);
     // A group has no use for the library's own records, which it cannot read.
+    Rights rights = cache.knownRights();
     roots
         .entrySet()
-        .removeIf(root -> ReservedRoots.contains(root.getKey()) && !mayRead(this, root.getValue()));
+        .removeIf(
+            root ->
+                ReservedRoots.contains(root.getKey())
+                    && !rights.mayRead(Ids.page(root.getValue())));
     return Collections.unmodifiableMap(roots);
   }
 
@@ -321,8 +327,10 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
         return named.all();
       }
       Map<String, Long> roots = new TreeMap<>();
-      for (int slot = 0; slot < Ids.SLOTS; slot++) {
-        roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+      for (long rootPage : cache.rootPages()) {
+        for (int slot = 0; slot < Ids.SLOTS; slot++) {
+          roots.putAll(bucket(Ids.of(rootPage, slot)));
+        }
       }
       return roots;
     } finally {
@@ -335,8 +343,17 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
     return null;
   }
 
-  protected @Nullable Long findRoot(String name) {
-    return bucket(Roots.bucketOf(name)).get(name);
+  private @Nullable Long findRoot(String name) {
+    for (long rootPage : cache.rootPages()) {
+      if (findRoot(name, Roots.bucketOf(name, rootPage)) instanceof Long id) {
+        return id;
+      }
+    }
+    return null;
+  }
+
+  protected @Nullable Long findRoot(String name, long bucket) {
+    return bucket(bucket).get(name);
   }
 
   public final Map<String, Long> bucket(long id) {

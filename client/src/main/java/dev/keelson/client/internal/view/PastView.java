@@ -55,7 +55,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     reads.session().openReader(reads.cache(), view);
     try {
       reads.call(commit, reads.session().pinning(commit), Reply.Done.class);
-      view.load(List.of(Ids.ROOT_PAGE));
+      view.load(reads.cache().rootPages().stream().limit(1).toList());
       return view;
     } catch (RuntimeException e) {
       view.close();

@@ -5,21 +5,14 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.Output;
+import dev.keelson.protocol.RootBuckets;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Map;
-import java.util.TreeMap;
 
-/**
- * Named roots, which hash into the 64 objects of {@link Ids#ROOT_PAGE}. Such a bucket is a format
- * byte and then each name, in UTF-8, with its id.
- */
+/** Named roots, which are stored in {@link RootBuckets}. */
 public final class Roots {
-  private static final int FORMAT = 1;
-
   /**
    * Begins a name that is too long for an application's root, and that no list of roots shows. A
    * restore keeps its progress in one, in each commit that becomes a baseline.
@@ -38,7 +31,12 @@ public final class Roots {
   }
 
   public static long bucketOf(String name) {
-    return Ids.of(Ids.ROOT_PAGE, (name.hashCode() * 0x9E3779B9) >>> 26);
+    return bucketOf(name, Ids.ROOT_PAGE);
+  }
+
+  /** The same on the stored page of roots, or on an area's. */
+  public static long bucketOf(String name, long page) {
+    return Ids.of(page, (name.hashCode() * 0x9E3779B9) >>> 26);
   }
 
   /** The journal of a copy has the name of the copy's root after a prefix, which does not count. */
@@ -58,27 +56,14 @@ public final class Roots {
   }
 
   public static byte[] encode(Map<String, Long> roots) {
-    Output out = new Output();
-    out.writeByte(FORMAT);
-    roots.forEach(
-        (name, id) -> {
-          byte[] text = name.getBytes(StandardCharsets.UTF_8);
-          out.writeBytes(text, 0, text.length);
-          out.writeVarLong(id);
-        });
-    return out.toArray();
+    return RootBuckets.encode(roots);
   }
 
   private static Map<String, Long> decode(byte[] bytes) {
-    Input in = new Input(bytes, 0, bytes.length);
-    int format = in.readByte();
-    if (format != FORMAT) {
-      throw new KeelsonException("The roots are in format " + format + ". Use a newer client.");
+    if (bytes.length > 0 && bytes[0] != RootBuckets.FORMAT) {
+      throw new KeelsonException(
+          "The roots are in format " + Byte.toUnsignedInt(bytes[0]) + ". Use a newer client.");
     }
-    Map<String, Long> roots = new TreeMap<>();
-    while (in.remaining() > 0) {
-      roots.put(new String(in.readBytes(), StandardCharsets.UTF_8), in.readVarLong());
-    }
-    return Collections.unmodifiableMap(roots);
+    return Collections.unmodifiableMap(RootBuckets.decode(bytes));
   }
 }

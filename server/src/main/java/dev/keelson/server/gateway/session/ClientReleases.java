@@ -18,6 +18,13 @@ import java.util.List;
  */
 public final class ClientReleases {
   private static final ReleaseNumber WITH_AREAS = ReleaseNumber.parse(FormatVersion.V0_7.release());
+  private static final ReleaseNumber WITH_OWN_ROOTS =
+      ReleaseNumber.parse(FormatVersion.V0_8.release());
+
+  /** The oldest releases that may connect. */
+  private record Floors(ReleaseNumber ofAll, ReleaseNumber ofGroups) {
+    static final Floors NONE = new Floors(ReleaseNumber.NONE, ReleaseNumber.NONE);
+  }
 
   private final LedgerView feed;
   private final Sessions sessions;
@@ -26,10 +33,10 @@ public final class ClientReleases {
   private FormatVersion followed = FormatVersion.OLDEST_WRITTEN;
 
   /** No open session is older than this. */
-  private ReleaseNumber enforced = ReleaseNumber.NONE;
+  private Floors enforced = Floors.NONE;
 
   /** Every session older than this has been told that there are no site nodes. */
-  private ReleaseNumber announced = ReleaseNumber.NONE;
+  private Floors announced = Floors.NONE;
 
   /** How many names were revoked when the site nodes were last checked. */
   private int revokedCount;
@@ -61,12 +68,18 @@ public final class ClientReleases {
   }
 
   private ReleaseNumber floorFor(Session session) {
-    ReleaseNumber floor = floor();
+    ReleaseNumber floor = session.link.principal().isRestricted() ? floorOfGroups() : floor();
     return floor.isBefore(WITH_AREAS)
             && session.link.release().isBefore(WITH_AREAS)
-            && (session.link.principal().isRestricted() || (isSite(session) && hasRevokedKey()))
+            && isSite(session)
+            && hasRevokedKey()
         ? WITH_AREAS
         : floor;
+  }
+
+  private ReleaseNumber floorOfGroups() {
+    ReleaseNumber needed = feed.ledger().givesGroupsOwnRoots() ? WITH_OWN_ROOTS : WITH_AREAS;
+    return floor().isBefore(needed) ? needed : floor();
   }
 
   /** The operator's, unless the database has something that such clients cannot be told of. */
@@ -97,10 +110,11 @@ public final class ClientReleases {
   }
 
   public Reply.Refused refusalOf(Session session) {
+    String from = session.link.principal().isRestricted() ? " from a group" : "";
     return new Reply.Refused(
         Reply.Reason.OUTDATED,
-        "This program has Keelson %s, and the cluster takes only %s or later. Upgrade its Keelson library"
-            .formatted(session.link.release(), floorFor(session)));
+        "This program has Keelson %s, and the cluster takes only %s or later%s. Upgrade its Keelson library"
+            .formatted(session.link.release(), floorFor(session), from));
   }
 
   /**
@@ -108,16 +122,16 @@ public final class ClientReleases {
    * since their outcomes could not be asked for later, but loses its site node at once.
    */
   public void endOutdatedSessions() {
-    ReleaseNumber floor = floor();
-    if (!floor.equals(announced)) {
-      announced = floor;
+    Floors floors = new Floors(floor(), floorOfGroups());
+    if (!floors.equals(announced)) {
+      announced = floors;
       for (Session session : List.copyOf(sessions.all())) {
         if (session.open && isOutdated(session) && !feed.ledger().sites().isEmpty()) {
           session.link.send(new Answer(0, null, new Reply.Sites(List.of())));
         }
       }
     }
-    if (floor.equals(enforced)) {
+    if (floors.equals(enforced)) {
       return;
     }
     sessions.closeAll(
@@ -125,7 +139,7 @@ public final class ClientReleases {
         Counter.SESSIONS_DROPPED);
     if (sessions.all().stream()
         .noneMatch(session -> isOutdated(session) && session.callsInFlight > 0)) {
-      enforced = floor;
+      enforced = floors;
     }
   }
 }

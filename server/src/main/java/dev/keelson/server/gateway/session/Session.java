@@ -42,6 +42,7 @@ public final class Session {
 
   public final RecentCalls recentCalls = new RecentCalls();
   public final TurnTimes turns = new TurnTimes();
+  public final AreaRoots roots;
 
   ReadCredits.@Nullable Account readCredit;
 
@@ -87,6 +88,7 @@ public final class Session {
   Session(int number, ClientLink link, long now) {
     this.number = number;
     this.link = link;
+    this.roots = new AreaRoots(link.principal());
     this.name = link.principal().name();
     this.heardMicros = now;
     this.renewedMicros = now;

@@ -223,7 +223,7 @@ public final class Sessions implements Backlogs.Listener {
       Answer.Changes changes = takeChanges(session, Reply.DONE, withValues, _ -> false);
       if (!changes.versions().isEmpty()) {
         context.count(Counter.PUSHES);
-        session.link.send(new Answer(0, changes, Reply.DONE));
+        send(session, new Answer(0, changes, Reply.DONE));
       }
     }
   }
@@ -231,8 +231,12 @@ public final class Sessions implements Backlogs.Listener {
   private void send(Session session, long call, Reply reply, LongPredicate wanted) {
     if (!session.closed) {
       Answer.Changes changes = session.open ? takeChanges(session, reply, true, wanted) : null;
-      session.link.send(new Answer(call, changes, reply));
+      send(session, new Answer(call, changes, reply));
     }
+  }
+
+  private void send(Session session, Answer answer) {
+    session.link.send(session.roots.toAsked(answer, feed.ledger()));
   }
 
   private Answer.Changes takeChanges(

@@ -18,11 +18,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The roots as an index from names to ids, whose leaves are the buckets. So a session reads, shows,
  * clashes on and merges a root by its name, with the code that does so for any other key.
+ *
+ * <p>A leaf has its stored bucket's id. For a group it stands for that bucket in each of its areas.
  */
 public final class RootIndex implements CommittedIndex {
   /** It always exists, whether or not its first bucket does. */
@@ -73,21 +76,31 @@ public final class RootIndex implements CommittedIndex {
   public void prefetchLeaves(Collection<Object> names) {}
 
   @Override
-  public int storedBytes(long bucket) {
-    return locked(
-        () -> {
-          view.locate(bucket, BaseView.Need.VALUE);
-          return view.at.exists() ? view.at.length : 0;
-        });
+  public int storedBytes(long leaf) {
+    return locked(() -> bucketsOf(leaf).mapToInt(this::lengthOf).sum());
   }
 
   @Override
-  public long version(long bucket) {
-    return locked(() -> view.committedVersion(bucket));
+  public long version(long leaf) {
+    return locked(() -> bucketsOf(leaf).findFirst().map(view::committedVersion).orElse(0L));
   }
 
-  Map<String, Long> namesIn(long bucket) {
-    return locked(() -> view.bucket(bucket));
+  Map<String, Long> namesIn(long leaf) {
+    return locked(
+        () -> {
+          Map<String, Long> names = new TreeMap<>();
+          bucketsOf(leaf).forEach(bucket -> names.putAll(view.bucket(bucket)));
+          return names;
+        });
+  }
+
+  private Stream<Long> bucketsOf(long leaf) {
+    return view.cache.rootPages().stream().map(page -> Ids.of(page, Ids.slot(leaf)));
+  }
+
+  private int lengthOf(long bucket) {
+    view.locate(bucket, BaseView.Need.VALUE);
+    return view.at.exists() ? view.at.length : 0;
   }
 
   private Node asNode(long bucket) {
