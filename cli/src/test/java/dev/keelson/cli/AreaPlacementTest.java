@@ -13,12 +13,15 @@ import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Shared;
 import dev.keelson.objects.Table;
@@ -235,6 +238,73 @@ class AreaPlacementTest extends AreaFixture {
 
     assertThat(seenBy(firm())).contains("classified");
     assertThat(seenBy(yard())).doesNotContain("classified");
+  }
+
+  @Test
+  void groupsExportLeavesOutAnUnfinishedImport() throws IOException {
+    String text =
+        """
+        {"root": "deck", "id": "p"}
+        {"id": "p", "type": "Part", "value": {"tag": "imported"}}
+        """;
+    Reporter killer =
+        message -> {
+          if (message.get().startsWith("Stored")) {
+            throw new Killed();
+          }
+        };
+    partIn("ferry", "earlier");
+    Importer killed = new Importer(connect(firm().withArea("ferry")), false, killer);
+    assertThatThrownBy(() -> killed.run(new ByteArrayInputStream(text.getBytes(UTF_8)), scratch))
+        .isInstanceOf(Killed.class);
+
+    for (ClientOptions client : List.of(firm(), yard())) {
+      assertThat(seenBy(client)).contains("earlier").doesNotContain("imported", "keelson.");
+    }
+
+    Path file = Files.writeString(scratch.resolve("deck.jsonl"), text);
+    keelson("import", file, "--area=ferry", cluster.at()).succeeds();
+    assertThat(seenBy(yard())).contains("imported");
+    Database db = connect(firm());
+    assertThat(db.read(View::roots)).containsOnlyKeys("deck");
+    db.history().undo(lastCommitNamed(db, "Set the roots of an import"));
+    assertThat(db.read(View::roots)).isEmpty();
+  }
+
+  @Test
+  void groupsExportHasACopyFromTheCommitThatNamesIt() throws IOException {
+    Keelson db = open(firm());
+    db.write(
+        tx -> {
+          RefSet<Part> parts = tx.createSet(Part.class);
+          IntStream.range(0, 2000).forEach(i -> parts.add(tx, tx.create(new Part("copied"))));
+          tx.raw().setRoot("draft", parts.id());
+        });
+    long before = db.history().newest();
+    area("copy", "ferry", "draft", "ship");
+    long named = lastCommitNamed(db.raw(), "Set the root of a copy");
+
+    for (long commit = before + 1; commit <= named; commit++) {
+      Path file = scratch.resolve(commit + ".jsonl");
+      keelson(
+              "export",
+              file,
+              "--at=" + commit,
+              cluster.at().getFirst(),
+              "--credentials=" + yard().credentials())
+          .succeeds();
+      assertThat(Files.readString(file).contains("\"id\"")).isEqualTo(commit == named);
+    }
+    assertThat(db.raw().read(View::roots).keySet()).noneMatch(ReservedRoots::isOfJournal);
+  }
+
+  private static long lastCommitNamed(Database db, String message) {
+    return db.history()
+        .commitsAfter(0)
+        .filter(one -> one.message().equals(message))
+        .toList()
+        .getLast()
+        .number();
   }
 
   @Test

@@ -169,6 +169,7 @@ final class Block {
             && !root.name().equals(ReservedRoots.ALTERNATIVES)
             && !root.name().equals(ReservedRoots.SEALS)
             && !root.name().startsWith(ReservedRoots.COUNTERPARTS)
+            && !root.name().startsWith(ReservedRoots.LOAD_NOTICE)
             && !root.name().startsWith(ReservedRoots.UNFINISHED_IMPORT)) {
           throw ReservedRoots.refusal(root.name());
         }

@@ -74,6 +74,7 @@ final class GraphReader {
       graph.checkMembers();
       // An export by 0.7.0's command can have these, which mean nothing under other ids.
       reader.roots.keySet().removeIf(name -> name.startsWith(ReservedRoots.COUNTERPARTS));
+      reader.roots.keySet().removeIf(name -> name.startsWith(ReservedRoots.LOAD_NOTICE));
       // An export by 0.5.0 has this root, which means nothing in another database.
       Long seals = reader.roots.remove(ReservedRoots.SEALS);
       if (seals != null && !SealFormat.isCopyOfOne(graph.bytes(seals, target -> target))) {

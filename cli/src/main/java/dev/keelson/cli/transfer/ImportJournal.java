@@ -10,7 +10,10 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.cache.StoredVersions;
+import dev.keelson.client.internal.table.Copier;
+import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.LoadNotice;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.AreaChoice;
@@ -30,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,19 +175,24 @@ public final class ImportJournal {
   void begin(String input, PageRuns pages) {
     ObjectNode first = JsonNodeFactory.instance.objectNode().put("state", State.LOADING.name());
     first.putNull("latest").put("input", input).put("stored", 0).put("run", run);
+    List<Run> runs =
+        IntStream.range(0, pages.size())
+            .mapToObj(i -> new Run(pages.firsts().getLong(i), pages.counts().getInt(i)))
+            .toList();
     lastCommit =
         database.write(
             tx -> {
               ReservedRoots.allowIn(tx);
-              tx.setRoot(
-                  root,
-                  tx.createApart(new Document(HEAD_TYPE, first).encode(), AreaChoice.OUTSIDE));
+              long head =
+                  tx.createApart(new Document(HEAD_TYPE, first).encode(), AreaChoice.OUTSIDE);
+              tx.setRoot(root, head);
+              LoadNotice.post(tx, (Copier.Loader) database, head, runs);
             });
     for (int from = 0; from < pages.size(); from += BATCHES_PER_LIST) {
       ObjectNode list = JsonNodeFactory.instance.objectNode();
-      ArrayNode runs = list.putArray("pages");
+      ArrayNode listed = list.putArray("pages");
       for (int i = from; i < Math.min(pages.size(), from + BATCHES_PER_LIST); i++) {
-        runs.addArray().add(pages.firsts().getLong(i)).add(pages.counts().getInt(i));
+        listed.addArray().add(pages.firsts().getLong(i)).add(pages.counts().getInt(i));
       }
       step((tx, head) -> append(tx, head, list));
     }
@@ -309,6 +318,7 @@ public final class ImportJournal {
         (tx, head) -> {
           body.accept(tx);
           deleteToken(tx, head);
+          LoadNotice.complete(tx, head.id);
           head.fields.put("state", State.COMPLETE.name());
         });
   }
@@ -408,6 +418,7 @@ public final class ImportJournal {
       put(tx, head);
     }
     if (head.target("latest") == 0) {
+      LoadNotice.remove(tx, head.id);
       tx.delete(head.id);
       tx.removeRoot(root);
       return new Stopped(head, null);

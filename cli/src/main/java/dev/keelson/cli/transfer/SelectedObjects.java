@@ -9,6 +9,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Counterparts;
+import dev.keelson.client.internal.table.LoadNotice;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;
@@ -87,13 +88,22 @@ final class SelectedObjects {
               journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
             }
           });
+      Map<String, Long> notices = LoadNotice.all(snapshot);
+      roots.keySet().removeAll(notices.keySet());
+      notices.values().forEach(unfinished::add);
+      // A group can change a notice, so it counts only for those who cannot read the journal.
+      LongPredicate isUnfinished =
+          ((BaseView) snapshot).cache.rights().isRestricted()
+              ? LoadNotice.listedIn(snapshot, notices.values()).or(unfinished::contains)
+              : unfinished::contains;
+      boolean mayFillSets = !copies.isEmpty() || !notices.isEmpty();
       withheld = _ -> false;
       candidates =
           visitor ->
               snapshot.scan(
                   (id, bytes) -> {
-                    if (!unfinished.contains(id)
-                        && (copies.isEmpty() || !isNodeOfSetAmong(unfinished, bytes))) {
+                    if (!isUnfinished.test(id)
+                        && (!mayFillSets || !isNodeOfSetAmong(isUnfinished, bytes))) {
                       visitor.visit(id, bytes);
                     }
                   });
@@ -164,10 +174,10 @@ final class SelectedObjects {
   }
 
   /** A set that a copy fills takes pages that its journal does not list. */
-  private static boolean isNodeOfSetAmong(IdSet roots, byte[] bytes) {
+  private static boolean isNodeOfSetAmong(LongPredicate roots, byte[] bytes) {
     StoredForms forms = StoredForms.installed();
     return forms.typeOf(bytes).equals(IndexId.SET)
-        && roots.contains(forms.nodes(IndexId.SET).decode(bytes).root());
+        && roots.test(forms.nodes(IndexId.SET).decode(bytes).root());
   }
 
   private byte[] asExported(long id, byte[] stored) {

@@ -20,6 +20,9 @@ public final class ReservedRoots {
   public static final String UNFINISHED_IMPORT = "keelson.unfinished-import.";
   public static final String UNFINISHED_COPY = "keelson.copy/";
 
+  /** Begins the root of the notice that such a load has in an area. */
+  public static final String LOAD_NOTICE = "keelson.loading/";
+
   /** Begins the roots of the records of which objects a copy made of which. */
   public static final String COUNTERPARTS = "keelson.copied/";
 
@@ -42,7 +45,8 @@ public final class ReservedRoots {
   public static boolean isOfJournal(String name) {
     return name.equals(UNFINISHED_RESTORE)
         || name.startsWith(UNFINISHED_IMPORT)
-        || name.startsWith(UNFINISHED_COPY);
+        || name.startsWith(UNFINISHED_COPY)
+        || name.startsWith(LOAD_NOTICE);
   }
 
   /** Lets one of the library's own transactions change these roots, and what they lead to. */

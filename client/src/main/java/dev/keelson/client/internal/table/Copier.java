@@ -203,6 +203,7 @@ public final class Copier {
         tx -> {
           if (tx.get(journal.id()) != null) {
             Dropper.deleteAll(tx, journal.runs().stream().mapToLong(Run::guard).toArray());
+            LoadNotice.remove(tx, journal.id());
             tx.delete(journal.id());
             tx.removeRoot(CopyJournal.rootFor(name));
           }
@@ -242,6 +243,7 @@ public final class Copier {
             if (isRecorded) {
               new Counterparts(graph.takenWhole(), newPages).write(tx, start);
             }
+            LoadNotice.complete(tx, journal);
             tx.setMessage("Set the root of a copy");
             Objects.requireNonNull(CopyJournal.find(tx, name)).in(State.COMPLETE).write(tx);
           });
@@ -283,6 +285,11 @@ public final class Copier {
               long id = tx.createApart(new byte[0], AreaChoice.OUTSIDE);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);
+              LoadNotice.post(
+                  tx,
+                  loader,
+                  id,
+                  runs.stream().map(run -> new Run(run.firstPage(), run.pages() + 1)).toList());
               Writer.load(
                   tx,
                   runs.stream()

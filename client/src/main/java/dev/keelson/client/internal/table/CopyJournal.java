@@ -87,13 +87,16 @@ public record CopyJournal(long id, State state, List<Run> runs) {
   }
 
   public static CopyJournal decode(long id, byte[] bytes) {
-    ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
-    State state = State.values()[in.get()];
+    return new CopyJournal(id, State.values()[bytes[Long.BYTES]], runsIn(bytes));
+  }
+
+  static List<Run> runsIn(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES + 1);
     List<Run> runs = new ArrayList<>();
     while (in.hasRemaining()) {
       runs.add(new Run(in.getLong(), in.getInt()));
     }
-    return new CopyJournal(id, state, runs);
+    return runs;
   }
 
   @SuppressWarnings("EnumOrdinal") // New states go at the end.

@@ -154,6 +154,8 @@ public final class Bookkeeping {
     } else if (root.startsWith(ReservedRoots.UNFINISHED_IMPORT)
         && ImportEntry.isOne(value, 0, value.length)) {
       addImport(id, new ImportEntry(value));
+    } else if (root.startsWith(ReservedRoots.LOAD_NOTICE)) {
+      journals.put(id, "an import or a copy");
     } else if (root.startsWith(ReservedRoots.UNFINISHED_COPY)
         && CopyJournal.isOne(id, value, 0, value.length)) {
       journals.put(id, "a copy");
