@@ -66,3 +66,18 @@ The mark has no content, so there is nothing to tear or to check, and it is not 
 
 **Tests.** `CrashAfterCommitTest.aCrashWhileOnlyTheCachesDiskTakesNoWriteHidesNoCommit` and `aNoteThatCannotBeReadHidesNoCommit`.
 A real process was also halted after a commit, with every call on the cache's folder failing or hanging, and with one failed read of the note. Before, the next run showed the old value in all three, and now it refuses. After a disk that recovered, the mark was gone and the new value readable.
+
+## No earlier mark or refusal closes it
+
+The argument holds for all that is written up to t, on any number of disks, since runs A and B have written the same by then. So whatever a mark makes the next run refuse after B, it also refuses after A.
+
+| made before t | what follows |
+|---|---|
+| A mark that the file is open, or that the client is online | After each power cut at the desk, nothing is readable. That gives up 2 |
+| A mark for each object that a program may write | A program can write any object after t, so it covers them all |
+| A mark that expires unless it is renewed | A dead disk and a dead machine both stop renewing it |
+| A commit is refused unless its note is on a disk | That gives up 3. It is the change that was tried |
+| The same, but a session's save is let through | Such a save is run B again, and plain commits lose the promise that they go on beside a hung disk |
+| A record at the servers | The next run is offline |
+
+Both 2 and 3 are promised, so each of these weakens a promise in order to strengthen another. None was built.

@@ -1,13 +1,23 @@
-# A recent edit is refused in an outage
+# A recent edit was refused in an outage
 
-This is open. An independent model tester cut the link while the recent snapshot was young. A `writeRecent` that created an object waited for the timeout and threw, though `write` makes that edit offline. After that edit, a session file's `readRecent` did the same. Nothing is lost.
+**Found by** an independent model tester, who cut the link while the recent snapshot was young.
 
-**Cause.** `Presence.awaitRecent` takes a young snapshot for being online. `FileKeeper.checkUnsavedIn` has each display read the versions of the seal and the spare ids, which are not cached.
+**How it showed.** A `writeRecent` that created an object waited for the timeout and threw, though `write` makes that edit offline. After that edit, a session file's `readRecent` did the same. Nothing was lost.
 
-**Considered, and not built.**
-- Make the edit offline whenever the gateway is silent. A drag that works on the recent snapshot would stall for 3 s, and fail if the offline view lacks a large value.
-- Skip the display's check while the gateway is silent. A snapshot that has a copy's save would then count an addition twice.
+**Cause.** An edit was online or offline from its start, and a young snapshot counted as being online. A plain `write` had the same gap if the link went during its body.
+And each display of a file's edits reads their seals and spare ids, to notice a copy's save. Those of an offline edit are not cached.
 
-**What is left to try.** Keep the draft on the recent snapshot, and let each request for ids or leaves give up after 3 s, as `Presence.await` does. Skip the seal's check for a snapshot from before the edit was made, which cannot have its save.
+**Fix.** Each step of an edit that may need the cluster goes through `Presence.onlineOrElse`. After 3 s in which no gateway was heard, `OptionalWaits` ends the wait, and the edit goes on offline at the same snapshot, with spare ids. Later edits of that outage do not wait.
+A recent display then leaves out the seals of edits that are newer than its snapshot, which cannot have their save. The renewals fetch the seal of an online edit, so that is there once the snapshot passes the edit.
 
-**Tests.** Two in `RecentViewsTest` are expected to fail.
+| not built | why |
+|---|---|
+| Edit offline whenever the gateway is silent | A drag would stall for 3 s, and fail if the offline view lacks a large value |
+| Run the body again as an offline edit | A body runs once |
+| Let the edit go back to the offline view's commit | It could then miss what the display has shown |
+| Skip the seals whenever the gateway is silent | A snapshot that has a copy's save would count an addition twice |
+| A deadline of 3 s for each step | A large value on a slow link would never arrive |
+
+**Cost.** An edit that needs an uncached object throws after 3 s of silence, where it waited for the timeout. In an outage a recent display, like an offline one, notices a cloned disk's id only if that is cached.
+
+**Tests.** Six in `RecentViewsTest`, from `aRecentEditCreatesAnObjectInAnOutage` on. `anOutageShowsNoEditOverItsSaveByACopy` guards the fix, and passed before it.

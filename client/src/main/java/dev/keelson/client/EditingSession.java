@@ -222,7 +222,7 @@ public interface EditingSession extends AutoCloseable {
    * <p>It still waits for objects that are not cached, for the client's first new ids, for a save
    * that is under way, and for the session's file and the cache file to be synced. In an
    * alternative, it waits for its commit. Without a snapshot that is young enough, it is an {@link
-   * #update}, offline too.
+   * #update}, offline too. With one, an edit that finds no node goes on offline at that snapshot.
    */
   <T extends @Nullable Object> T updateRecent(
       Duration maxAge, String label, Function<Transaction, T> body);

@@ -15,7 +15,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a distant viewer waits, and what it costs. Time is virtual, so a wait can be seen. */
 final class RecentViewsTest {
@@ -142,9 +143,6 @@ final class RecentViewsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A young snapshot counts as being online, so the edit asks the cluster for ids",
-      withExceptions = UnavailableException.class)
   void aRecentEditCreatesAnObjectInAnOutage(@TempDir Path folder) {
     EditingSession session = drawnBeforeAnOutage(folder);
     viewer.call(_ -> session.writeRecent(LONG_AGE, "add", tx -> tx.create(new byte[1])));
@@ -152,15 +150,91 @@ final class RecentViewsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A file's display asks whether a copy has saved its edits, which is not cached",
-      withExceptions = UnavailableException.class)
   void aRedrawGoesOnAfterAnOfflineEdit(@TempDir Path folder) {
     EditingSession session = drawnBeforeAnOutage(folder);
     assertThatNoException()
         .isThrownBy(() -> viewer.call(_ -> session.write("add", tx -> tx.create(new byte[1]))));
     byte[] shown = viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part)));
     assertThat(shown).isNotNull();
+  }
+
+  @Test
+  void onlyTheFirstEditOfAnOutageWaitsAndAllAreSavedAfterIt(@TempDir Path folder) {
+    EditingSession session = viewer.call(db -> db.edit(folder.resolve("work")));
+    viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part)));
+    scene.cluster.machines().forEach(machine -> machine.program().freeze());
+    List<Long> made = new ArrayList<>();
+    Function<Database, EditingSession.Edit> add =
+        _ ->
+            session.writeRecent(
+                LONG_AGE,
+                "add",
+                tx -> {
+                  tx.modify(part, old -> new byte[] {(byte) (old[0] + 1)});
+                  made.add(tx.createApart(new byte[] {7}));
+                });
+
+    viewer.call(add);
+    for (int edits = 2; edits <= 100; edits++) {
+      withoutWaiting(add);
+      byte shown =
+          withoutWaiting(_ -> session.readRecent(LONG_AGE, view -> bytesOf(view, part).get()));
+      assertThat(shown).isEqualTo((byte) edits);
+    }
+
+    scene.cluster.machines().forEach(machine -> machine.program().thaw());
+    scene.world.run(10 * SECONDS);
+    viewer.call(_ -> session.save());
+    assertThat(made).hasSize(100).doesNotHaveDuplicates();
+    long[] ids = made.stream().mapToLong(id -> id).toArray();
+    List<byte[]> saved = writer.call(db -> db.read(view -> view.getMany(ids)));
+    assertThat(saved).allMatch(value -> value[0] == 7);
+  }
+
+  @Test
+  void anEditGoesOnIfTheOutageBeginsInItsBody(@TempDir Path folder) {
+    long uncached = writer.call(db -> db.update(tx -> tx.createApart(new byte[1])));
+    EditingSession session = viewer.call(db -> db.edit(folder.resolve("work")));
+    viewer.call(_ -> session.read(view -> view.get(part)));
+
+    viewer.call(
+        _ ->
+            session.write(
+                "add",
+                tx -> {
+                  scene.cluster.machines().forEach(machine -> machine.program().freeze());
+                  tx.prefetch(uncached);
+                  tx.create(Objects.requireNonNull(tx.get(part)));
+                }));
+
+    assertThat(session.edits()).hasSize(1);
+  }
+
+  @Test
+  void theFirstRedrawOfAnEditMayComeInAnOutage(@TempDir Path folder) {
+    EditingSession session = viewer.call(db -> db.edit(folder.resolve("work")));
+    viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part)));
+    viewer.call(_ -> session.write("set", tx -> tx.modify(part, _ -> new byte[] {9})));
+    writer.create(1);
+    scene.world.run(4 * SECONDS);
+    scene.cluster.machines().forEach(machine -> machine.program().freeze());
+
+    byte shown = viewer.call(_ -> session.readRecent(LONG_AGE, view -> bytesOf(view, part).get()));
+    assertThat(shown).isEqualTo((byte) 9);
+  }
+
+  @Test
+  void anOutageShowsNoEditOverItsSaveByACopy(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("work");
+    EditingSession session = viewer.call(db -> db.edit(file));
+    viewer.call(_ -> session.write("set", tx -> tx.modify(part, _ -> new byte[] {9})));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    writer.call(db -> db.edit(copy).save());
+    viewer.call(db -> db.readRecent(LONG_AGE, view -> view.get(part)));
+    scene.cluster.machines().forEach(machine -> machine.program().freeze());
+
+    assertThatThrownBy(() -> viewer.call(_ -> session.readRecent(LONG_AGE, view -> view.get(part))))
+        .isInstanceOfAny(UnavailableException.class, ConflictException.class);
   }
 
   private EditingSession drawnBeforeAnOutage(Path folder) {

@@ -80,6 +80,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     /** Precedes the first read of a hot object, and tells whether the cache has moved. */
     boolean reserveForHotRead(long id);
 
+    /** Does a step that may need the cluster, or the other if no node can be reached. */
+    <T> T onlineOrElse(Supplier<T> online, Supplier<T> offline);
+
     /** An id for an object that is created offline, in this area. */
     long spareId(String area);
 
@@ -89,7 +92,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
 
   private final Transactions shared;
   private final Host host;
-  private final @Nullable OfflineView cached;
+
+  /** What it reads once it is offline. */
+  private volatile @Nullable OfflineView cached;
 
   /** An id and then its version, for each committed object that was read. */
   private final LongStream.Builder versions = LongStream.builder();
@@ -132,11 +137,30 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     super(shared, cache, present, Start.FRESH, false);
     this.shared = shared;
     this.host = host;
-    cached =
-        present == OFFLINE ? new OfflineView(session, cache, host.newestRead(), () -> {}) : null;
-    if (cached != null) {
-      moveTo(cached.latest());
+    if (present == OFFLINE) {
+      OfflineView view = new OfflineView(session, cache, host.newestRead(), () -> {});
+      cached = view;
+      moveTo(view.latest());
     }
+  }
+
+  /** From now on it does without the cluster, and reads what the cache has at its snapshot. */
+  public void goOffline() {
+    if (cached == null) {
+      cached = OfflineView.at(session, cache, snapshot());
+    }
+  }
+
+  @Override
+  public <T> T onlineOrElse(Supplier<T> online, Supplier<T> offline) {
+    return isOffline()
+        ? offline.get()
+        : host.onlineOrElse(
+            online,
+            () -> {
+              goOffline();
+              return offline.get();
+            });
   }
 
   /**
@@ -326,7 +350,9 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
 
   @Override
   public NodeStatus.@Nullable Releases releases() {
-    return isOffline() ? null : super.releases();
+    return this.<Optional<NodeStatus.Releases>>onlineOrElse(
+            () -> Optional.ofNullable(super.releases()), Optional::empty)
+        .orElse(null);
   }
 
   @Override
@@ -450,12 +476,8 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
                 .formatted(key));
       }
       long id = key == null ? 0 : host.formerId(key);
-      if (cached != null) {
-        id = host.spareId(areas().areaNear(near));
-        areas().onReusing(id, near);
-        createAtSpare(id, value);
-      } else if (id == 0) {
-        id = fresh.getAsLong();
+      if (id == 0) {
+        id = onlineOrElse(fresh::getAsLong, () -> createOffline(value, near));
       } else {
         areas().onReusing(id, near);
         createAt(id, value);
@@ -470,6 +492,13 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     } finally {
       viewLock.holder = outer;
     }
+  }
+
+  private long createOffline(byte[] value, long near) {
+    long id = host.spareId(areas().areaNear(near));
+    areas().onReusing(id, near);
+    createAtSpare(id, value);
+    return id;
   }
 
   @Override
@@ -503,27 +532,28 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
 
   @Override
   protected void pointAtCommitted(long id, Need need, boolean first) {
-    if (cached == null) {
+    if (cached == null && isCached(id, need)) {
       super.pointAtCommitted(id, need, first);
-    } else {
-      at.pointAt(cached.copyOf(id, need));
-      moveTo(cached.latest());
+    } else if (cached == null) {
+      tryOnline(() -> super.pointAtCommitted(id, need, first));
+    }
+    if (cached instanceof OfflineView view) {
+      at.pointAt(view.copyOf(id, need));
+      moveTo(view.latest());
     }
   }
 
   @Override
   protected void beforeShowingNumber() {
     super.beforeShowingNumber();
-    if (cached != null) {
-      moveTo(cached.commitNumber());
+    if (cached instanceof OfflineView view) {
+      moveTo(view.commitNumber());
     }
   }
 
   @Override
   public void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {
-    if (cached == null) {
-      super.prefetchReachable(id, depth, references);
-    }
+    tryOnline(() -> super.prefetchReachable(id, depth, references));
   }
 
   private void locateOverEdits(long id, Need need) {

@@ -120,7 +120,8 @@ final class Displays {
       boolean wasVoid = cache.isVoid();
       AtomicReference<@Nullable Run<Boolean>> failed = new AtomicReference<>();
       try {
-        Function<View, Run<T>> display = view -> display((Attempt) view, body, failed);
+        Function<View, Run<T>> display =
+            view -> display((Attempt) view, maxAgeNanos != Editor.PRESENT, body, failed);
         Run<T> run =
             maxAgeNanos == Editor.PRESENT
                 ? shared.runner.read(cache, display)
@@ -158,11 +159,19 @@ final class Displays {
    * @param failed is given this run if its body throws
    */
   private <T extends @Nullable Object> Run<T> display(
-      Attempt attempt, Function<View, T> body, AtomicReference<@Nullable Run<Boolean>> failed) {
+      Attempt attempt,
+      boolean isRecent,
+      Function<View, T> body,
+      AtomicReference<@Nullable Run<Boolean>> failed) {
     failed.set(null);
     Unsaved unsaved = unsavedAt(attempt);
     if (unsaved.edits.size() > 0) {
-      state.keeper.checkUnsavedIn(attempt, unsaved.edits.log());
+      EditLog log = unsaved.edits.log();
+      if (!isRecent) {
+        state.keeper.checkUnsavedIn(attempt, log);
+      } else if (!state.presence.tryOnline(() -> state.keeper.checkUnsavedIn(attempt, log))) {
+        state.keeper.checkUnsavedInOutage(attempt, log);
+      }
     }
     RunNotes notes = new RunNotes(new ShownVersions(), new ShownVersions(), new ShownEntries());
     Display display = new Display(attempt, unsaved.edits, state, notes);

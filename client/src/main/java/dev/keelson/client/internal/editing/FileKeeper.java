@@ -22,10 +22,12 @@ import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.work.SparePages;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.WorkFile;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -142,13 +144,37 @@ final class FileKeeper implements Keeper {
 
   @Override
   public void checkUnsavedIn(View view, EditLog log) {
-    Seals.findSaved(view, log)
+    checkSeals(view, log, log.seals);
+    state.takenIds.checkIn(view, log);
+  }
+
+  /** Like an offline view, it finds a taken id only if that is cached. */
+  @Override
+  public void checkUnsavedInOutage(View view, EditLog log) {
+    long number = view.commitNumber();
+    checkSeals(
+        view,
+        log,
+        log.edits().stream()
+            .filter(edit -> edit.madeAfter < number)
+            .map(edit -> edit.evidence.seal())
+            .filter(log.seals::contains)
+            .distinct()
+            .toList());
+    try {
+      state.takenIds.checkIn(OfflineView.at(shared.session, log.cache, number), log);
+    } catch (UnavailableException notCached) {
+      // The first call online finds it.
+    }
+  }
+
+  private static void checkSeals(View view, EditLog log, Collection<Long> seals) {
+    Seals.findSaved(view, log, seals)
         .forEach(
             (serial, version) -> {
               long id = Objects.requireNonNull(log.find(serial)).evidence.seal();
               throw new ConflictException(id, 0, version, SessionState.SAVED_FROM_A_COPY);
             });
-    state.takenIds.checkIn(view, log);
   }
 
   @Override

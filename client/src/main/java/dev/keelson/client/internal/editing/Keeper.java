@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 /**
  * Keeps a session beyond its process. The defaults are for one that lives in memory alone. Callers
  * hold the session's lock, except for {@link #checkOpen}, {@link #verify}, {@link #needsRebase},
- * {@link #checkUnsavedIn} and {@link #decide}, which displays use.
+ * {@link #checkUnsavedIn}, {@link #checkUnsavedInOutage} and {@link #decide}, which displays use.
  */
 interface Keeper {
   /** Throws if the session has been closed. */
@@ -42,6 +42,11 @@ interface Keeper {
 
   /** Throws if the view has the edits already, since somebody else has saved them. */
   default void checkUnsavedIn(View view, EditLog log) {}
+
+  /** The same while no node can be reached. It asks only what the display cannot do without. */
+  default void checkUnsavedInOutage(View view, EditLog log) {
+    checkUnsavedIn(view, log);
+  }
 
   default boolean takesEditsOffline() {
     return true;

@@ -10,14 +10,16 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.RecentSnapshot;
 import dev.keelson.client.internal.view.Fetcher;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether an edit runs on the present database or on the cache. */
+/** Decides whether an edit, or a step of one, runs on the present database or on the cache. */
 final class Presence {
   /** A lost connection is usually replaced within this time. */
   private static final long PATIENCE_NANOS = 3_000_000_000L;
 
   private final SessionState state;
-  private boolean wasOffline;
+  private volatile boolean wasOffline;
 
   Presence(SessionState state) {
     this.state = state;
@@ -37,6 +39,42 @@ final class Presence {
     return Attempt.ANY_PRESENT;
   }
 
+  /**
+   * Does a step that may need the cluster, or else what takes its place offline. It waits for a
+   * node like {@link #await}. Needs no lock.
+   */
+  <T extends @Nullable Object> T onlineOrElse(Supplier<T> online, Supplier<T> offline) {
+    Session session = state.shared.session;
+    if (!state.keeper.takesEditsOffline()) {
+      return online.get();
+    } else if (wasOffline && session.hearsGateway()) {
+      wasOffline = false;
+    }
+    try {
+      return session.optionalWaits.<T>run(wasOffline ? 0 : PATIENCE_NANOS, online);
+    } catch (UnavailableException | OverloadedException e) {
+      if (Thread.currentThread().isInterrupted() || session.hearsGateway()) {
+        throw e;
+      }
+    } catch (AccessDeniedException e) {
+      if (!session.meetsOnlyStrangers()) {
+        throw e;
+      }
+    }
+    wasOffline = true;
+    return offline.get();
+  }
+
+  /** Tells whether such a step was done. */
+  boolean tryOnline(Runnable step) {
+    return onlineOrElse(
+        () -> {
+          step.run();
+          return true;
+        },
+        () -> false);
+  }
+
   /** A read index, or {@link Draft#OFFLINE}. Only the first edit of an outage waits. */
   long await(Deadline deadline) {
     Session session = state.shared.session;
@@ -46,7 +84,9 @@ final class Presence {
       return fetcher.readIndex(cache, deadline);
     }
     session.checkNotClosed();
-    wasOffline &= !session.hearsGateway();
+    if (session.hearsGateway()) {
+      wasOffline = false;
+    }
     while (!wasOffline) {
       long leftNanos = deadline.endNanos() - session.platform.nanoTime();
       boolean isLast = leftNanos <= PATIENCE_NANOS;

@@ -41,6 +41,7 @@ final class SessionState {
   final ShownEntries shownEntries = new ShownEntries();
 
   final SpareIds spareIds = new SpareIds(this);
+  final Presence presence = new Presence(this);
   final EditReserver reserver;
   volatile EditLog log;
 

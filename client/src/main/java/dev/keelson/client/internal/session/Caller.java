@@ -99,8 +99,12 @@ public final class Caller {
       if (exchange.request instanceof Request.Reserve) {
         leaveQueueInTime(exchange);
       }
-      Reply reply = session.await(exchange, deadlineNanos());
-      if (reply == null && !exchange.lost) {
+      boolean givesUp = session.optionalWaits.givesUpOn(exchange, deadlineNanos());
+      Reply reply =
+          session.await(exchange, givesUp ? session.platform.nanoTime() : deadlineNanos());
+      if (reply == null && givesUp && exchange.failure == null) {
+        throw new UnavailableException("This needs the cluster: " + session.trouble());
+      } else if (reply == null && !exchange.lost) {
         throw unanswered(exchange);
       } else if (reply instanceof Refused refused && passes(refused)) {
         pauseAfter(refused);

@@ -61,6 +61,7 @@ public final class Session {
   public final Leases leases = new Leases();
   public final Counters counters = new Counters();
   public final RoundTrips roundTrips = new RoundTrips();
+  public final OptionalWaits optionalWaits = new OptionalWaits(this);
 
   private final ClientLock lock = new ClientLock();
   private final ConnectionGuard guard = new ConnectionGuard(lock);

@@ -32,9 +32,11 @@ public final class AddedReferences {
 
   /** One target that has never existed, if there is any. An offline edit cannot tell. */
   public OptionalLong findMissing(Tx tx) {
-    return (holders.pageCount() == 0 && targets.pageCount() == 0) || tx.isOffline()
+    return holders.pageCount() == 0 && targets.pageCount() == 0
         ? OptionalLong.empty()
-        : ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet());
+        : tx.onlineOrElse(
+            () -> ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet()),
+            OptionalLong::empty);
   }
 
   /** Throws if there is such a target. */

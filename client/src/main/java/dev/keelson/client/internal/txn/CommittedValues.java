@@ -10,6 +10,6 @@ interface CommittedValues {
   /** The value at the snapshot. It does not join the read set. */
   byte @Nullable [] inspect(long id);
 
-  /** Whether values that are not cached can be had. */
-  boolean canFetch();
+  /** Does a step that may fetch, unless this is an edit that finds no node. */
+  void tryOnline(Runnable step);
 }

@@ -179,6 +179,16 @@ public final class RecentSnapshot {
         });
   }
 
+  /** Has the next renewal fetch an object that the views will need from then on. */
+  public void expectRead(Cache history, long id) {
+    session.runInOrder(
+        () -> {
+          if (isRenewing && isCurrent(history)) {
+            shown.expect(id);
+          }
+        });
+  }
+
   /** Tells whether the caller must start the renewals. */
   private boolean onCall(long nowNanos, long maxAgeNanos) {
     boolean starts = !isRenewing;

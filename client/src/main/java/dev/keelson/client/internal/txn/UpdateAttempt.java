@@ -515,8 +515,8 @@ public abstract class UpdateAttempt extends Attempt {
     }
 
     @Override
-    public boolean canFetch() {
-      return !isOffline();
+    public void tryOnline(Runnable step) {
+      UpdateAttempt.this.tryOnline(step);
     }
   }
 }

@@ -52,11 +52,13 @@ final class WriteProtection {
       return;
     } else if (at.length > 0) {
       check(id, at.bytes, at.offset, at.offset + at.length);
-    } else if (at.length == Cursor.WITHHELD
-        && committed.canFetch()
-        && mayHaveAlternatives()
-        && committed.inspect(id) instanceof byte[] value) {
-      check(id, value, 0, value.length);
+    } else if (at.length == Cursor.WITHHELD) {
+      committed.tryOnline(
+          () -> {
+            if (mayHaveAlternatives() && committed.inspect(id) instanceof byte[] value) {
+              check(id, value, 0, value.length);
+            }
+          });
     }
   }
 

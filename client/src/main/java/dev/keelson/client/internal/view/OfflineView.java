@@ -34,6 +34,14 @@ public final class OfflineView extends BaseView {
     session.runInOrder(this::pinStart);
   }
 
+  /** For an open view that goes on at its snapshot without the cluster. */
+  public static OfflineView at(Session session, Cache cache, long snapshot) {
+    OfflineView view = new OfflineView(session, cache, snapshot, () -> {});
+    view.earliest = snapshot;
+    view.latest = snapshot;
+    return view;
+  }
+
   @Override
   public boolean isOffline() {
     return true;

@@ -16,6 +16,7 @@ import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads at a snapshot (I4): from the cache without a lock if it can, or else by fetching. */
@@ -413,9 +414,24 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       return;
     }
     long start = session.platform.nanoTime();
-    persist(() -> tryToPrefetch(wanted, largeValues));
+    tryOnline(() -> persist(() -> tryToPrefetch(wanted, largeValues)));
     awaitPicture();
     waitedNanos += session.platform.nanoTime() - start;
+  }
+
+  /** Does a step that may need the cluster. An edit does the other if no node can be reached. */
+  public <T> T onlineOrElse(Supplier<T> online, Supplier<T> offline) {
+    return online.get();
+  }
+
+  /** The same for a step that an edit can do without. */
+  public final void tryOnline(Runnable step) {
+    onlineOrElse(
+        () -> {
+          step.run();
+          return true;
+        },
+        () -> false);
   }
 
   private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {

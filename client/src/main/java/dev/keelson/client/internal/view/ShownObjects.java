@@ -24,6 +24,7 @@ public final class ShownObjects {
 
   private PageMasks newer = new PageMasks();
   private PageMasks older = new PageMasks();
+  private final PageMasks expected = new PageMasks();
   private long beganNanos;
 
   public void add(PageMasks reads, long nowNanos) {
@@ -35,8 +36,22 @@ public final class ShownObjects {
     newer.addAll(reads);
   }
 
+  /** Has an object fetched once, though no view has read it yet. */
+  public void expect(long id) {
+    expected.add(id);
+  }
+
   /** Leaves out what has been evicted, or a display larger than the cache would fetch for ever. */
   public void addCachedTo(PageMasks wanted, Cache cache) {
+    expected
+        .toSet()
+        .forEach(
+            id -> {
+              if (cache.rights().mayRead(Ids.page(id))) {
+                wanted.add(id);
+              }
+            });
+    expected.clear();
     for (PageMasks generation : List.of(older, newer)) {
       for (int i = 0; i < generation.pageCount(); i++) {
         if (cache.page(generation.page(i)) instanceof Page page) {

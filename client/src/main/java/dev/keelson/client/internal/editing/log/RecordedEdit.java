@@ -89,6 +89,12 @@ public final class RecordedEdit implements Edit {
   /** How often this process has carried it over to another history. */
   int rebases;
 
+  /**
+   * This commit is older than the edit, so no copy has saved it by then. It is 0 once the edit has
+   * been reloaded or revised. Is set before it joins a log.
+   */
+  public long madeAfter;
+
   /** No display before this edit showed a later commit. Guarded by the session's lock. */
   public long newestShown = Long.MAX_VALUE;
 

@@ -7,6 +7,7 @@ import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -28,8 +29,13 @@ public final class Seals {
 
   /** Finds the edits that have been saved, and returns their seals' versions by serial number. */
   public static Map<Long, Long> findSaved(View view, EditLog log) {
+    return findSaved(view, log, log.seals);
+  }
+
+  /** The same among the edits with these seals. */
+  public static Map<Long, Long> findSaved(View view, EditLog log, Collection<Long> seals) {
     Map<Long, Long> saved = new TreeMap<>();
-    for (long seal : log.seals) {
+    for (long seal : seals) {
       long version = BaseView.mayRead(view, seal) ? view.version(seal) : 0;
       if (version != 0) {
         LongPredicate keys = keysIn(view, seal);
