@@ -64,7 +64,6 @@ final class CacheCostsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = DecodedAgain.class)
   void aHotValueStaysDecodedInAFullCache() {
     int decodes = decodesOfAHotValueAfter(2 * CACHE_BYTES);
 

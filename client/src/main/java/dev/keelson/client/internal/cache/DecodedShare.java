@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.cache;
 
+import java.util.LinkedHashSet;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Ids;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>A value is kept if there is free room or a cold page's values can go; or if its page was also
  * decoded from in the last period and a cold page can go; or if the same object was decoded just
  * now. Any other is returned without being measured, and without the lock.
+ *
+ * <p>{@link HotValues} is the exception for a few large ones.
  *
  * <p>All of this is a guess, so readers share its fields without a lock.
  */
@@ -39,6 +43,10 @@ public final class DecodedShare {
   private final AtomicLong visits = new AtomicLong();
   private final AtomicLong visitedPages = new AtomicLong();
   private final int[] recent;
+
+  /** The same for large objects, which must not drown each other out, nor small ones them. */
+  private final LinkedHashSet<Long> recentLarge = new LinkedHashSet<>();
+
   private int period = 1;
 
   /** Whether the last value that was kept displaced nothing but cold values. */
@@ -57,7 +65,7 @@ public final class DecodedShare {
   }
 
   /** Notes a decode of an object on this page, and tells whether its value should be kept. */
-  public boolean onDecoded(Page page, long id, Tally tally) {
+  public boolean onDecoded(Page page, long id, int length, Tally tally) {
     if (page.decodedIn != period) {
       page.decodedBefore = page.decodedIn == period - 1;
       page.decodedIn = period;
@@ -69,7 +77,9 @@ public final class DecodedShare {
       report(tally);
     }
     tally.lastId = id;
-    return hasRoom || mayDisplacePages(page) || recurs(id);
+    return length > Limits.SMALL_OBJECT_BYTES
+        ? largeRecurs(id) || hasRoom || mayDisplacePages(page)
+        : hasRoom || mayDisplacePages(page) || recurs(id);
   }
 
   public void report(Tally tally) {
@@ -106,6 +116,15 @@ public final class DecodedShare {
   private boolean isPeriodOver() {
     long pages = Math.min(visitedPages.get(), table.size());
     return visits.get() >= Math.max(VISITS_A_REPORT, VISITS_A_PAGE * pages);
+  }
+
+  private synchronized boolean largeRecurs(long id) {
+    boolean found = recentLarge.remove(id);
+    recentLarge.add(id);
+    if (recentLarge.size() > recent.length) {
+      recentLarge.removeFirst();
+    }
+    return found;
   }
 
   private boolean recurs(long id) {

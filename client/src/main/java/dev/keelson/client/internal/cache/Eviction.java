@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * goes.
  *
  * <p>Decoded values can be made again without a round trip, so they go first, down to a small
- * share. Those that are missed then take the room of cold pages: see {@link DecodedShare}.
+ * share. Those that are missed then take the room of cold pages: see {@link DecodedShare}. {@link
+ * HotValues} count as part of their pages.
  */
 final class Eviction {
   enum Place {
@@ -155,7 +156,7 @@ final class Eviction {
     long growth = page.weight() - page.chargedBytes;
     page.chargedBytes += growth;
     bytes += growth;
-    chargeDecoded(page, page.decodedBytes());
+    chargeDecoded(page, page.hasHotValue ? 0 : page.decodedBytes());
     if (page.place == Place.PROBATION) {
       probationBytes += growth;
     } else if (page.place == Place.NOWHERE) {

@@ -77,6 +77,9 @@ public final class Page {
   int decodedIn = -1;
   boolean decodedBefore;
 
+  /** Whether its decoded values stay as long as it does. See {@link HotValues}. */
+  boolean hasHotValue;
+
   /** The slots that were read in this period, which ends when eviction next comes by. */
   private long readSlots;
 

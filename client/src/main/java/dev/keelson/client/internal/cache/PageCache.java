@@ -15,6 +15,7 @@ public final class PageCache {
   private static final int OLD_COPIES_SHARE = 8;
   static final int POOL_SHARE = 64;
   private static final int LAST_ROOM_SHARE = 8;
+  private static final int HOT_VALUES_SHARE = 2;
   private static final int MAX_TO_TIDY = 256;
 
   private final PageTable pages;
@@ -27,6 +28,7 @@ public final class PageCache {
   private final OfflinePicture picture;
   private final Granularity granularity;
   private final DecodedShare decodedShare;
+  private final HotValues hotValues;
   private final long budgetBytes;
 
   /** Pages that changed under an open view, and are best packed when there is none. */
@@ -58,6 +60,7 @@ public final class PageCache {
     this.granularity = granularity;
     this.decodedShare = decodedShare;
     budgetBytes = budget.cacheBytes();
+    hotValues = new HotValues(pages, budgetBytes, this::recharge);
     eviction = new Eviction(pages, views::clock);
     oldCopies = newOldCopies();
   }
@@ -89,8 +92,7 @@ public final class PageCache {
   public void keepDecoded(long id, long number, Object decoder, Object value, long bytes) {
     if (decodedShare.renew()) {
       eviction.onNewPeriod();
-      // What is kept whole for offline work is worth more than any decoded value.
-      decodedShare.hasColdPages = eviction.hasOverflowed() || !picture.isKept();
+      decodedShare.hasColdPages = mayValuesDisplacePages();
     }
     Page page = pages.get(Ids.page(id));
     int slot = Ids.slot(id);
@@ -101,6 +103,9 @@ public final class PageCache {
       return;
     }
     page.keepDecoded(slot, decoder, value, (int) bytes);
+    if (mayValuesDisplacePages()) {
+      hotValues.onDecoded(page, id, bytes, hotRoom());
+    }
     account(page);
     while (isOverfull() && eviction.dropColdDecoded(decodedShare::isCold)) {}
     decodedShare.hasRoom = !isOverfull();
@@ -214,6 +219,22 @@ public final class PageCache {
     return views.hasReaders() || !offlinePins.isEmpty() || picture.isKept();
   }
 
+  /** What is kept whole for offline work is worth more than any decoded value. */
+  private boolean mayValuesDisplacePages() {
+    return eviction.hasOverflowed() || !picture.isKept();
+  }
+
+  private long hotRoom() {
+    return budget.room() / HOT_VALUES_SHARE;
+  }
+
+  /** Leaves out a page that is off the books, as a watched one is once it has lost its values. */
+  private void recharge(Page page) {
+    if (page.place != Eviction.Place.NOWHERE) {
+      eviction.charge(page);
+    }
+  }
+
   private boolean isOverfull() {
     return bytes() + pool.bytes() > budget.room();
   }
@@ -236,6 +257,7 @@ public final class PageCache {
       pages.remove(page);
       picture.onChanged(page.id);
       page.dropDecoded();
+      hotValues.pass(page.weight(), hotRoom());
       if (page.holder == null || !page.holder.offer(page)) {
         pool.retire(page);
       }

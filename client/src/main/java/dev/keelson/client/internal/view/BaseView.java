@@ -401,9 +401,10 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
       } else if (decodedApart(id, decoder) instanceof Object kept) {
         return (T) kept;
       }
-      T value = decoder.decode(at.copyOfValue());
+      byte[] bytes = at.copyOfValue();
+      T value = decoder.decode(bytes);
       if (mayKeep(value, reentries)) {
-        if (cache.decodedShare.onDecoded(holder, id, decodes)) {
+        if (cache.decodedShare.onDecoded(holder, id, bytes.length, decodes)) {
           session.keepDecoded(cache, id, number, decoder, value);
         }
         keepIfRecurring(id, decoder, value);

@@ -1,5 +1,10 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.protocol.Ids;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
@@ -25,6 +30,7 @@ class DecodedValuesTest extends ScriptedTest {
   private static final class Counting implements Decoder<Long> {
     int decodes;
     int kept;
+    long heapBytes = 800;
 
     @Override
     public Long decode(byte[] bytes) {
@@ -35,7 +41,7 @@ class DecodedValuesTest extends ScriptedTest {
     @Override
     public long heapBytes(Long value) {
       kept++;
-      return 800;
+      return heapBytes;
     }
   }
 
@@ -87,6 +93,63 @@ class DecodedValuesTest extends ScriptedTest {
     Database db = connectFull(ids, folder.resolve("cache"));
     readAtRandom(db, Arrays.copyOf(ids, 6000), 100_000);
     assertThat(db.offline().getMany(ids)).doesNotContainNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20})
+  void largeValuesThatAllReadsNeedStayDecodedWhilePagesComeAndGo(int values) {
+    long[] ids = fill(2 * PAGES);
+    long[] hot = largeObjects(values);
+    Database db = connectFull(ids, null);
+    decoder.heapBytes = (6 << 20) / values;
+    Counting small = new Counting();
+    for (int from = 0; from + 100 <= ids.length; from += 100) {
+      long[] passing = Arrays.copyOfRange(ids, from, from + 100);
+      db.read(view -> Arrays.stream(passing).map(id -> view.get(id, small)).sum());
+      readEachOnce(db, hot);
+    }
+    assertThat(decoder.decodes).isLessThan(values * ids.length / 100 / 10);
+    assertThat(db.stats().cachedBytes()).isLessThanOrEqualTo(16 << 20);
+  }
+
+  @Test
+  void aLargeValueTakesThePlaceOfOneThatIsNoLongerRead() {
+    long[] ids = fill(PAGES);
+    Database db = connectFull(ids, null);
+    decoder.heapBytes = 6 << 20;
+    for (long id : largeObjects(3)) {
+      decoder.decodes = 0;
+      for (int i = 0; i < 100; i++) {
+        readEachOnce(db, id);
+      }
+      assertThat(decoder.decodes).isLessThan(15);
+    }
+  }
+
+  @Test
+  void goingRoundMoreLargeValuesThanFitDisplacesNoPage() {
+    long[] ids = fill(PAGES - 20);
+    Database db = connectFull(ids, null);
+    decoder.heapBytes = 2 << 20;
+    long[] large = largeObjects(10);
+    for (int i = 0; i < 20; i++) {
+      readEachOnce(db, large);
+    }
+    assertThat(db.offline().getMany(ids)).doesNotContainNull();
+  }
+
+  private long[] largeObjects(int count) {
+    long[] ids = IntStream.range(0, count).mapToLong(i -> Ids.of(10_000 + i, 0)).toArray();
+    for (long id : ids) {
+      cluster.commit(Map.of(id, ByteBuffer.allocate(9000).putLong(id).array()));
+    }
+    return ids;
+  }
+
+  private void readEachOnce(Database db, long... ids) {
+    for (long id : ids) {
+      assertThat(db.<Long>read(view -> view.get(id, decoder))).isEqualTo(id);
+    }
   }
 
   @Test
