@@ -91,7 +91,6 @@ final class CacheCostsTest {
 
   /** Each commit replaces all objects by new ones, so the database stays the same size. */
   @Test
-  @ExpectedToFail(withExceptions = SavesGrow.class)
   void equalCommitsWriteAboutAsMuchToTheCacheFile(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("cache");
     User user =

@@ -26,7 +26,7 @@ public final class OfflinePicture {
   private static final long NONE = -1;
 
   public final ChangedIndexes indexes;
-  public final TouchedPages touched = new TouchedPages();
+  public final TouchedPages touched;
   public final UnsavedWrites unsaved;
 
   private final Cache cache;
@@ -83,6 +83,7 @@ public final class OfflinePicture {
   OfflinePicture(Cache cache) {
     this.cache = cache;
     this.unsaved = new UnsavedWrites(cache::pageCount);
+    this.touched = new TouchedPages(cache::pageCount);
     this.indexes = new ChangedIndexes(cache);
   }
 

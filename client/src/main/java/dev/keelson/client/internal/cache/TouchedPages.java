@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import java.util.function.IntSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,18 +10,27 @@ import java.util.Set;
  * are few. Guarded by the client's lock.
  */
 public final class TouchedPages {
-  private static final int MOST_PAGES = 2048;
+  /** Beyond this share of the cached pages, listing them all costs a save little more. */
+  private static final int SHARE = 8;
 
-  private final Set<Long> ids = new LinkedHashSet<>();
+  private static final int SPARE_PAGES = 2048;
+
+  private final IntSupplier cachedPages;
+  private Set<Long> ids = new LinkedHashSet<>();
+  private boolean areAllKnown = true;
+
+  TouchedPages(IntSupplier cachedPages) {
+    this.cachedPages = cachedPages;
+  }
 
   public void add(long page) {
-    if (areAllKnown()) {
-      ids.add(page);
+    if (areAllKnown && ids.add(page)) {
+      areAllKnown = ids.size() < SPARE_PAGES + cachedPages.getAsInt() / SHARE;
     }
   }
 
   public boolean areAllKnown() {
-    return ids.size() < MOST_PAGES;
+    return areAllKnown;
   }
 
   public List<Long> ids() {
@@ -28,6 +38,7 @@ public final class TouchedPages {
   }
 
   public void clear() {
-    ids.clear();
+    ids = new LinkedHashSet<>();
+    areAllKnown = true;
   }
 }
