@@ -36,19 +36,11 @@ With 96 loaders that are near, all committed.
 
 ## A large value in a full cache is decoded at every read
 
-**Found by** an independent model tester, with a catalogue of 170,000 entries in a cache of 64 MB.
-
-**Cause.** Once a page has had to go, `Eviction.dropDecoded` drops decoded values before any page, down to a 32nd of the cache. A larger value is dropped as soon as it is kept, however often it is read.
-
-**Test.** `CacheCostsTest.aHotValueStaysDecodedInAFullCache` counts 200 decodes in 200 reads. Its control has room, and passes.
+[Fixed.](a-hot-value-was-decoded-at-every-read.md)
 
 ## Commits of new objects slow down with a cache file
 
-**Found by** an independent model tester. A program that made and deleted 2,000 objects in each of 600 commits did not finish in two minutes.
-
-**Cause,** or one of them. Each commit waits for a save. If it touches `TouchedPages.MOST_PAGES`, that save is not incremental, and lists every cached page, also those whose objects are all deleted. The tester's program was not profiled.
-
-**Test.** `CacheCostsTest.equalCommitsWriteAboutAsMuchToTheCacheFile` counts bytes: the 60th commit writes nearly four times as many as the third.
+[Fixed.](commits-slowed-down-with-a-cache-file.md)
 
 ## A snapshot fetches changed objects many times over
 

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.cache;
 
-import java.util.LinkedHashSet;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import java.util.LinkedHashSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

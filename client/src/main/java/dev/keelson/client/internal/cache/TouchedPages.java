@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.cache;
 
-import java.util.function.IntSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * The pages that have come, gone or changed in any way since the cache file's last save, while they
