@@ -101,7 +101,7 @@ class DecodedValuesTest extends ScriptedTest {
     long[] ids = fill(2 * PAGES);
     long[] hot = largeObjects(values);
     Database db = connectFull(ids, null);
-    decoder.heapBytes = (6 << 20) / values;
+    decoder.heapBytes = (6L << 20) / values;
     Counting small = new Counting();
     for (int from = 0; from + 100 <= ids.length; from += 100) {
       long[] passing = Arrays.copyOfRange(ids, from, from + 100);
