@@ -103,7 +103,11 @@ final class Body {
       } else if (tx.get(id) instanceof byte[] old) {
         run.read(id, old);
         byte[] value = run.value(catalogue.lengthOf(id));
-        tx.modify(id, _ -> value);
+        if (world.chance(0.5)) {
+          tx.put(id, value);
+        } else {
+          tx.modify(id, _ -> value);
+        }
         run.put(id, value);
       } else {
         run.read(id, null);
@@ -193,7 +197,7 @@ final class Body {
 
   long create(Transaction tx, long near) {
     byte[] value = run.value(catalogue.newLength());
-    Creator creator = tx.keyed(++keys);
+    Creator creator = world.chance(0.2) ? tx : tx.keyed(++keys);
     long id =
         near != 0
             ? creator.create(value, near)

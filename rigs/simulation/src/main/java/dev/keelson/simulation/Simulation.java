@@ -11,6 +11,7 @@ import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Trace;
+import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ public final class Simulation {
       } else if (seed % SEEDS_A_SECOND_SITE == 2) {
         SiteNemesis.run(seed, narrator).forEach(world.trace()::count);
       }
-    } catch (RuntimeException | AssertionError e) {
+    } catch (RuntimeException | AssertionError | Violation e) {
       failure = e;
     }
     Trace trace = world.trace();

@@ -142,7 +142,7 @@ class FullLinksAndDisksTest {
   /** Commits that waited for one node used to go all at once when it was passed over. */
   @Test
   void theDisksAreFullOfLargeWritesOnAnySeed() {
-    Scene.onSeeds(24, () -> new FullLinksAndDisksTest().checkFloodOfDisks(200_000, 10));
+    Scene.onSeeds(200, () -> new FullLinksAndDisksTest().checkFloodOfDisks(200_000, 10));
   }
 
   private void checkFloodOfDisks(int bytes, int perSecond) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
  * version.
  */
 class VersionOnOneDiskTest {
-  private static final int SEEDS = 2;
+  private static final int SEEDS = 5;
 
   @Test
   void theHolderMayCrashAsItsMoveEnds() {

@@ -230,6 +230,37 @@ class CommitGuardsTest {
   }
 
   @Test
+  void commitWhoseRefusalIsLostIsResolvedAndNotAskedAgain() {
+    var stale = ann.transaction(put(a, "2"));
+    var request = cluster.hold(Decide.class, 2, 1);
+    var commit = ann.send(stale);
+    cluster.connect(3).commit(put(a, "1"));
+    var result = cluster.hold(CommitResult.class, 1, 2);
+    request.release();
+    assertThat(result.held()).hasSize(1);
+    result.discard();
+
+    assertRefused(ann.await(commit), Reason.UNAVAILABLE);
+    assertThat(cluster.sent(Decide.class, 2, 1)).hasSize(1);
+    assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created + 1);
+  }
+
+  @Test
+  void commitWhoseFirstResolutionIsLostIsResolvedAgain() {
+    var feed = cluster.hold(Append.class, 1, 2);
+    var commit = ann.send(ann.transaction(put(a, "1")));
+    var result = cluster.hold(CommitResult.class, 1, 2);
+    cluster.node(2).logic().onLinkDown(1);
+    cluster.runUntil(() -> !result.held().isEmpty());
+    result.discard();
+    feed.release();
+
+    assertThat(ann.await(commit)).isEqualTo(new Reply.Committed(cluster.created + 1));
+    assertThat(cluster.sent(Decide.class, 2, 1)).hasSize(1);
+    assertThat(cluster.status(1).commitNumber()).isEqualTo(cluster.created + 1);
+  }
+
+  @Test
   void commitIsCalledAbortedOnlyOnceItIsFenced() {
     var request = cluster.hold(Decide.class, 2, 1);
     assertRefused(ann.ask(ann.transaction(put(a, "1"))), Reason.UNAVAILABLE);

@@ -81,7 +81,7 @@ final class Call {
   long run(ObjectView view, Consumer<Run> body) {
     runs++;
     boolean mayFetch = countFetches();
-    Run run = new Run(view, connection.data(), seed);
+    Run run = new Run(view, connection.data(), seed, kind == Kind.EDIT);
     long began = System.nanoTime();
     try {
       if (view instanceof ObjectTransaction tx) {

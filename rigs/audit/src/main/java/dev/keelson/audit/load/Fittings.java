@@ -261,7 +261,9 @@ record Fittings(Run run) {
       case 1 -> run.tx().overwrite(ref, fitting);
       case 2 -> run.tx().modify(ref, _ -> fitting);
       default -> {
-        run.tx().find(ref); // An edit's plain put needs that.
+        if (run.isEdit) {
+          run.tx().find(ref); // Its plain put needs that.
+        }
         run.tx().put(ref, fitting);
       }
     }

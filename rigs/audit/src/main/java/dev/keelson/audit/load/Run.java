@@ -26,9 +26,12 @@ final class Run {
   /** The time of each read of a single object. */
   final List<Span> reads = new ArrayList<>();
 
+  final boolean isEdit;
+
   private int keys;
 
-  Run(ObjectView view, Dataset data, long seed) {
+  Run(ObjectView view, Dataset data, long seed, boolean isEdit) {
+    this.isEdit = isEdit;
     this.view = view;
     this.data = data;
     random = new Random(seed);
@@ -77,7 +80,11 @@ final class Run {
     byte[] old = get(id);
     if (old != null) {
       byte[] value = Bytes.edited(old);
-      tx().raw().modify(id, _ -> value);
+      if (random.nextBoolean()) {
+        tx().raw().put(id, value);
+      } else {
+        tx().raw().modify(id, _ -> value);
+      }
       wrote(id, value);
     }
   }
@@ -88,15 +95,15 @@ final class Run {
     wrote(id, value);
   }
 
-  /** For one creation. Without keys, most redos would be refused, and so not be checked. */
+  /** For one creation. Most have a key, since the redo of an edit is refused without one. */
   ObjectTransaction keyed() {
-    return tx().keyed(++keys);
+    return random.nextInt(5) == 0 ? tx() : tx().keyed(++keys);
   }
 
   /** Creates an object near another, or apart if that is 0. */
   void create(int size, long near) {
     byte[] value = Bytes.fresh(size);
-    Creator creator = tx().raw().keyed(++keys);
+    Creator creator = random.nextInt(5) == 0 ? tx().raw() : tx().raw().keyed(++keys);
     created.add(near == 0 ? creator.createApart(value) : creator.create(value, near));
     wrote(created.getLast(), value);
   }

@@ -65,6 +65,9 @@ public final class Oracle implements Tap {
   /** By time, the tick at which the last operation ended. */
   private final NavigableMap<Long, Long> endings = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
+  /** The tick at which each client first had a fresh answer after a rewind. */
+  private final Map<Workstation, Long> sawRewindAt = new HashMap<>();
+
   private long ticks;
   private long rewoundAt;
 
@@ -293,6 +296,8 @@ public final class Oracle implements Tap {
     commits.subList((int) number, commits.size()).clear();
     fates.onHistoryLost();
     differences.onHistoryLost();
+    ownFloors.clear();
+    sawRewindAt.clear();
     floors.clear();
     floors.put(0L, 0L);
     floors.put(tick(), number);
@@ -459,11 +464,15 @@ public final class Oracle implements Tap {
     if (!own.isEmpty() && !operation.wasInDoubt) {
       raiseOwnFloor(operation, place);
     }
+    if (rewoundAt != 0 && operation.beganAt > rewoundAt) {
+      sawRewindAt.putIfAbsent(operation.workstation, operation.endedAt);
+    }
   }
 
-  /** A client may not yet know that the history was lost, so nothing is asked after a rewind. */
+  /** After a rewind, a client knows that the history was lost once it has had a fresh answer. */
   private void checkAge(Operation operation) {
-    if (rewoundAt != 0) {
+    if (rewoundAt != 0
+        && operation.beganAt < sawRewindAt.getOrDefault(operation.workstation, Long.MAX_VALUE)) {
       return;
     }
     Run run = operation.runs.getLast();
@@ -479,6 +488,9 @@ public final class Oracle implements Tap {
     }
     if (snapshots.nextSetBit((int) floorAt(operation.beganAt)) < 0) {
       count("recent views that were stale");
+    }
+    if (rewoundAt != 0) {
+      count("recent views after a rewind");
     }
     raiseOwnFloor(operation, place);
   }

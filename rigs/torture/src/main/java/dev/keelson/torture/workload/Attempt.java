@@ -18,11 +18,17 @@ final class Attempt {
   private static final Decoder<Value> DECODER = Value::new;
 
   final long id;
+  private final boolean modifies;
   private final List<Event.Read> reads = new ArrayList<>();
   private final Map<Long, Event.Write> writes = new HashMap<>();
 
   Attempt(long id) {
+    this(id, false);
+  }
+
+  Attempt(long id, boolean mayBeRedone) {
     this.id = id;
+    this.modifies = mayBeRedone || id % 4 < 2;
   }
 
   Event.Ran record() {
@@ -77,10 +83,14 @@ final class Attempt {
     append(tx, key, require(tx, key));
   }
 
-  /** Extends a list that this run has read. */
+  /** Extends a list that this run has read. A plain put would have its redo refused. */
   void append(Transaction tx, long key, Value list) {
     Value longer = list.append(id);
-    tx.modify(key, _ -> longer.bytes());
+    if (modifies) {
+      tx.modify(key, _ -> longer.bytes());
+    } else {
+      tx.put(key, longer.bytes());
+    }
     wrote(key, Change.APPEND, longer.checksum());
   }
 

@@ -81,7 +81,7 @@ final class Editor {
       session.write(
           label,
           tx -> {
-            Attempt part = new Attempt(run);
+            Attempt part = new Attempt(run, redoes);
             parts.put(label, part);
             part.read(tx, read);
             part.append(tx, appended);
