@@ -417,6 +417,28 @@ class AreaPlacementTest extends AreaFixture {
   }
 
   @Test
+  void aColumnLeadsOutOfAnAreaOnlyToWhatEveryoneMayRead() throws IOException {
+    record Pipe(String tag, Ref<Part> material) {}
+    area("create", "navy");
+    area("create", "catalogue");
+    area("grant", "catalogue", "everyone", "read");
+    Keelson ferry = open(firm().withArea("ferry"));
+    Table<Pipe> pipes = ferry.update(tx -> tx.createTable(Pipe.class));
+    for (Ref<Part> material : List.of(partIn("ferry", "steel"), partIn("catalogue", "brass"))) {
+      ferry.write(tx -> pipes.create(tx, new Pipe("main", material)));
+    }
+    assertThat(keelson("query", pipes.id(), "--select=material/tag", cluster.at()).succeeds())
+        .contains("steel", "brass");
+    Ref<Part> secret = partIn("navy", "classified");
+    ferry.write(tx -> pipes.create(tx, new Pipe("planted", secret)));
+
+    Run query = keelson("query", pipes.id(), "--select=tag,material/tag", cluster.at());
+
+    query.failsWith("leads out of its area");
+    assertThat(query.out()).doesNotContain("classified");
+  }
+
+  @Test
   void toolsBelieveNoTableOfAGroupAboutAnotherShip() throws IOException {
     area("create", "navy");
     Keelson navy = open(firm().withArea("navy"));

@@ -3,7 +3,10 @@ package dev.keelson.cli.tables;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.table.AreaBounds;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.internal.codec.SealedBinding;
@@ -17,16 +20,30 @@ import java.util.List;
  */
 public record Column(String name) {
   /** A missing node if the member has no such value. */
-  JsonNode valueIn(ObjectNode member, View view) {
+  JsonNode valueIn(long id, ObjectNode member, View view) {
     if (!isOfAnotherObject(member)) {
       return ownValueIn(member);
     }
     String[] steps = name.split("/", 2);
     JsonNode reference = new Column(steps[0]).ownValueIn(member);
-    byte[] stored = Document.isReference(reference) ? view.get(Document.target(reference)) : null;
-    return stored != null && Document.isDocument(stored)
-        ? new Column(steps[1]).valueIn(Documents.read(stored).fields(), view)
+    if (!Document.isReference(reference)) {
+      return MissingNode.getInstance();
+    }
+    long target = follow(view, id, steps[0], reference);
+    return view.get(target) instanceof byte[] stored && Document.isDocument(stored)
+        ? new Column(steps[1]).valueIn(target, Documents.read(stored).fields(), view)
         : MissingNode.getInstance();
+  }
+
+  /** The target of a reference in an object's field, unless a group may have planted it there. */
+  static long follow(View view, long holder, String field, JsonNode reference) {
+    long target = Document.target(reference);
+    if (!AreaBounds.isSafe(view, holder, target) && BaseView.mayRead(view, target)) {
+      throw new CommandException(
+          "The field \"%s\" of object %d leads out of its area, to object %d, and a group may have stored that. So it is not followed."
+              .formatted(field, holder, target));
+    }
+    return target;
   }
 
   /** The first reference that it follows, or a missing node. */

@@ -36,7 +36,7 @@ public final class Rows {
     for (Column column : chosen) {
       if (ids.length > 0
           && members(List.of(column))
-              .allMatch(member -> column.valueIn(member.fields, view).isMissingNode())) {
+              .allMatch(member -> column.valueIn(member.id, member.fields, view).isMissingNode())) {
         throw new CommandException(
             "None of these members has \"%s\". They have: %s"
                 .formatted(column.name(), allFields().stream().map(Column::name).toList()));
@@ -54,7 +54,9 @@ public final class Rows {
             member ->
                 new Row(
                     member.id,
-                    columns.stream().map(column -> column.valueIn(member.fields, view)).toList()));
+                    columns.stream()
+                        .map(column -> column.valueIn(member.id, member.fields, view))
+                        .toList()));
   }
 
   private List<Column> allFields() {

@@ -10,7 +10,6 @@ import dev.keelson.client.internal.table.AreaBounds;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
@@ -38,13 +37,7 @@ public final class TableSearch {
       if (!Document.isReference(value)) {
         throw new CommandException("Object %d has no reference in \"%s\".".formatted(id, field));
       }
-      long target = Document.target(value);
-      if (!AreaBounds.isSafe(view.raw(), id, target) && BaseView.mayRead(view.raw(), target)) {
-        throw new CommandException(
-            "The field \"%s\" of object %d leads out of its area, and a group may have stored that. If you mean object %d, begin there."
-                .formatted(field, id, target));
-      }
-      id = target;
+      id = Column.follow(view.raw(), id, field, value);
     }
     if (!Membership.isDefinition(view.raw().get(id))) {
       throw new CommandException(
