@@ -17,6 +17,9 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Table;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TakeOver;
@@ -352,6 +355,29 @@ class PromotionGapsTest extends RestoreFixture {
       }
       live.stop();
     }
+  }
+
+  @Test
+  void aSheetOfAnAbandonedRestoreChangesNothingInTheStandby() throws IOException {
+    record Pipe(int kg) {}
+    Cluster old = cluster(1);
+    Keelson original = Keelson.of(connect(old.options()));
+    Table<Pipe> pipes = original.update(tx -> tx.createTable(Pipe.class));
+    Ref<Pipe> pipe = original.update(tx -> pipes.create(tx, new Pipe(10)));
+    Path file = backup(old);
+    Cluster standby = rehearsalOf(old, file);
+    restored(old, file).stop();
+    Cluster live = restored(old, file);
+    Keelson.of(connect(live.options())).write(tx -> tx.put(pipe, new Pipe(999)));
+    Path sheet = scratch.resolve("pipes.csv");
+    keelson("query", pipes.id(), "--csv", sheet, live.at()).succeeds();
+    live.stop();
+    keelson("promote", GONE, ABANDON, standby.at()).succeeds();
+
+    keelson("update", sheet, "--apply", standby.at()).failsWith("before the database was restored");
+
+    assertThat(Keelson.of(connect(standby.options())).<Pipe>read(view -> view.get(pipe)))
+        .isEqualTo(new Pipe(10));
   }
 
   @Test

@@ -58,7 +58,6 @@ public final class SheetChanges {
                 throw new CommandException("The file was written from another database.");
               }
               try (Snapshot then = snapshotFor(db, commit)) {
-                refuseIfLost(db, commit);
                 lines.stream()
                     .gather(Gatherers.windowFixed(FETCHED_TOGETHER))
                     .forEach(some -> compare(some, then));
@@ -110,13 +109,18 @@ public final class SheetChanges {
     try {
       return db.raw().history().asOf(commit);
     } catch (SnapshotTooOldException e) {
+      refuseIfOfAnotherHistory((Client) db.raw(), commit);
       return db.raw().snapshot();
     }
   }
 
   /** An object's version may then be old, and still not be the one that the sheet was given. */
-  private static void refuseIfLost(Keelson db, long commit) {
-    if (TakeOver.thatLost(commit, ((Client) db.raw()).session.takeOvers()) != null) {
+  private static void refuseIfOfAnotherHistory(Client db, long commit) {
+    if (commit < db.restoredAt()) {
+      throw new CommandException(
+          "The file was written at commit %d, before the database was restored. Query again."
+              .formatted(commit));
+    } else if (TakeOver.thatLost(commit, db.session.takeOvers()) != null) {
       throw new CommandException(
           "The file was written at commit %d, which a take-over has lost. Query again."
               .formatted(commit));
@@ -135,7 +139,7 @@ public final class SheetChanges {
         refusals.add(
             then.commitNumber() == line.commit()
                 ? staleRow(line)
-                : "Row %d: a change or a restore has written object %d since commit %d, which the history no longer has. Delete the row, or query again."
+                : "Row %d: object %d has changed since commit %d, which the history no longer has. Delete the row, or query again."
                     .formatted(line.number(), line.id(), line.commit()));
       }
     }
@@ -145,7 +149,7 @@ public final class SheetChanges {
     Document value = Documents.read(stored);
     List<Integer> changed = new ArrayList<>();
     for (int i = 0; i < sheet.columns().size(); i++) {
-      JsonNode given = sheet.columns().get(i).valueIn(value.fields(), then);
+      JsonNode given = sheet.columns().get(i).valueIn(line.id(), value.fields(), then);
       samples.computeIfAbsent(fieldOf(value, i), _ -> new FieldSamples()).add(given);
       if (!sheet.cell(line, i).shows(given)) {
         changed.add(i);

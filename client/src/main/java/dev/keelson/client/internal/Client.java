@@ -313,6 +313,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     return new OfflineView(session, session.cache(), 0, bodies::checkOfflineRead);
   }
 
+  /** The commit with which the database's history begins if it was restored, or else 0. */
+  public long restoredAt() {
+    return new Caller(session, timeoutNanos)
+        .call(session.cache(), new Request.Describe(), Reply.Described.class)
+        .restoredAt();
+  }
+
   @Override
   public boolean isOnline() {
     return session.isOpen();
