@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.internal.Client;
 import dev.keelson.testkit.TestDatabase;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -73,6 +74,21 @@ class RecentAfterNewsTest {
     } else {
       session.write("choose", choice);
     }
+    assertThat(redraw()).isEqualTo(new Pipe(7));
+  }
+
+  @Test
+  void aLaterChangeOfWhatAnEditRefersToIsNoNews() {
+    Ref<Pipe> spur = bob.update(tx -> tx.createApart(new Pipe(7)));
+    session.readRecent(AGE, view -> view.get(spur));
+    redraw();
+    bob.write(tx -> tx.put(spur, new Pipe(8)));
+    // Its cache then has the change, of which nobody has been told.
+    Client client = (Client) ann.raw();
+    client.fetcher.readIndex(client.session.cache(), client.fetcher.newDeadline());
+
+    session.writeRecent(AGE, "drag", tx -> tx.put(fitting, new Fitting(pipe), new Fitting(spur)));
+
     assertThat(redraw()).isEqualTo(new Pipe(7));
   }
 

@@ -603,10 +603,14 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     return true;
   }
 
-  /** No display may show the reference without its target. */
+  /** No display may show the reference without its target. Its later changes do not matter. */
   @Override
-  protected void onTargetFound(long version) {
-    newestRead = Math.max(newestRead, version);
+  protected void onTargetFound(long target, long version) {
+    Copy then =
+        version > snapshot()
+            ? session.<@Nullable Copy>callInOrder(() -> cache.find(target, snapshot()))
+            : null;
+    newestRead = Math.max(newestRead, then != null && then.number() != 0 ? then.number() : version);
   }
 
   /** An edit needs the number of all that it reads. */

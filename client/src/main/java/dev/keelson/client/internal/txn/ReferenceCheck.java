@@ -91,7 +91,7 @@ final class ReferenceCheck {
     if (tx.cache.page(Ids.page(target)) instanceof Page page) {
       long version = page.peek(Ids.slot(target), head);
       if (version != 0 && version != Page.UNKNOWN_NUMBER) {
-        tx.onTargetFound(version);
+        tx.onTargetFound(target, version);
         return true;
       }
     }
@@ -147,7 +147,7 @@ final class ReferenceCheck {
         tx::deadline,
         version -> {
           if (version.number() != 0) {
-            tx.onTargetFound(version.number());
+            tx.onTargetFound(version.id(), version.number());
             unknown.remove(version.id());
           }
         });

@@ -97,7 +97,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
   }
 
   /** A reference that it adds leads to an object that had been created by this commit. */
-  protected void onTargetFound(long version) {}
+  protected void onTargetFound(long target, long version) {}
 
   /** Runs a {@code read} that its body makes. */
   protected <T extends @Nullable Object> T readNested(Function<View, T> body) {
