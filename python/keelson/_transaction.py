@@ -233,6 +233,8 @@ class Transaction(View):
         as_read = self._as_read(ref, after, before)
         how = {"asRead": as_read, "from": before, **_precision(ref.target)}
         self._call("put", object=ref.id, type=name, value=after, **how)
+        if self._copy_of(ref).stored == stored:
+            return  # The check is a put, and would write what has not changed.
         try:
             self._check_combination(ref)
         except Exception:

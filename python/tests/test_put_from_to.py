@@ -59,6 +59,10 @@ class PutFromToTest(unittest.TestCase):
         self.db.write(lambda tx: tx.put(self.ref, self.first, Span(2, 9)))
         self.assertEqual(self.value(), Span(2, 7))
 
+    def test_it_writes_nothing_if_no_field_differs(self):
+        self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
+        self.assertEqual(self.db.write(lambda tx: tx.put(self.ref, self.first, Span(0, 9))), 0)
+
     def test_a_change_in_place_of_a_shared_list_is_refused(self):
         tagged = make_dataclass("Tagged", [("name", str), ("tags", list[str])], frozen=True)
         old = tagged("main", ["a"])
