@@ -86,6 +86,7 @@ class Index(Handle, Generic[K, T]):
             "from": None if start is None else self._keys.encode(start),
             "to": None if end is None else self._keys.encode(end),
             "descending": descending,
+            "microseconds": True,
         }
         after, limit = None, _FIRST_BATCH
         while True:

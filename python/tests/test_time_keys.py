@@ -123,6 +123,29 @@ class TimeKeysTest(unittest.TestCase):
 
         self.assertEqual(self.db.read(lambda view: view.get(first)).seam, 2)
 
+    def test_an_index_takes_a_time_that_java_stored_for_an_equal_key(self):
+        for kind, stored, shown in KINDS:
+            with self.subTest(kind=kind):
+                self.use_a_stored_time_as_a_key(kind, stored, shown)
+
+    def use_a_stored_time_as_a_key(self, kind, stored, shown):
+        weld = make_dataclass("Weld", [("at", kind)], frozen=True)
+        _, (ref,) = self.table_of(weld, [], [{"at": stored(1789)}])
+
+        def check(tx):
+            index, read = tx.create_index(kind, weld), tx.get(ref).at
+            index.put(tx, shown(1), ref)
+            self.assertEqual(index.get(tx, read), ref)
+            self.assertEqual(list(index.range(tx, read)), [(shown(1), ref)])
+            self.assertEqual(list(index.range(tx, shown(0), read)), [])
+            index.remove(tx, read)
+            self.assertEqual(list(index.range(tx)), [])
+            index.put(tx, shown(1), ref)
+            index.put(tx, read, ref)
+            self.assertEqual(len(list(index.range(tx))), 1)
+
+        self.db.write(check)
+
     def test_an_index_takes_an_equal_time_for_its_key(self):
         _, stored, shown = KINDS[0]
 

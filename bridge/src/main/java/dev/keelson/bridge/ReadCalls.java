@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that any transaction takes. */
 final class ReadCalls {
@@ -79,6 +80,11 @@ final class ReadCalls {
     return call.flag("microseconds") ? index.keyInSameMicrosecond(view, key) : key;
   }
 
+  private static @Nullable JsonNode bound(DocumentIndex index, ProgramCall call, String name) {
+    JsonNode key = call.optionalValue(name);
+    return key != null && call.flag("microseconds") ? index.startOfMicrosecond(key) : key;
+  }
+
   private static ObjectNode ids(Stream<Optional<Ref<Document>>> found) {
     ArrayNode ids = Json.MAPPER.createArrayNode();
     found.forEachOrdered(ref -> ids.add(ref.map(Ref::id).orElse(null)));
@@ -109,12 +115,13 @@ final class ReadCalls {
 
   private static ObjectNode range(ObjectView view, ProgramCall call) {
     int limit = call.limit();
+    DocumentIndex index = index(view, call);
     var entries =
-        index(view, call)
+        index
             .range(
                 view,
-                call.optionalValue("from"),
-                call.optionalValue("to"),
+                bound(index, call, "from"),
+                bound(index, call, "to"),
                 call.flag("descending"),
                 call.optionalValue("after"))
             .limit(limit)

@@ -13,6 +13,8 @@ import dev.keelson.objects.internal.codec.Scalar;
 import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.objects.internal.structures.TypedForms;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.List;
@@ -69,18 +71,17 @@ public final class DocumentIndex {
    * @throws DuplicateKeyException if several are in that microsecond, and none is just this key
    */
   public JsonNode keyInSameMicrosecond(ObjectView view, JsonNode key) {
-    Comparable<Object> first = key(key);
+    Comparable<Object> first = key(startOfMicrosecond(key));
     Object last =
         switch ((Object) first) {
-          case Duration time when time.toNanosPart() % MICROSECOND_NANOS == 0 ->
-              time.plusNanos(MICROSECOND_NANOS - 1);
-          case Temporal time
-              when time.isSupported(NANO_OF_SECOND)
-                  && time.get(NANO_OF_SECOND) % MICROSECOND_NANOS == 0 ->
+          case Duration time -> time.plusNanos(MICROSECOND_NANOS - 1);
+          case OffsetDateTime time ->
+              time.plusNanos(MICROSECOND_NANOS - 1).withOffsetSameInstant(ZoneOffset.MAX);
+          case Temporal time when time.isSupported(NANO_OF_SECOND) ->
               time.plus(MICROSECOND_NANOS - 1, ChronoUnit.NANOS);
           default -> null;
         };
-    if (last == null || index.get(view, first).isPresent()) {
+    if (last == null || index.get(view, key(key)).isPresent()) {
       return key;
     }
     var equal =
@@ -92,10 +93,23 @@ public final class DocumentIndex {
     if (equal.size() > 1) {
       throw new DuplicateKeyException(
           "%s has several keys in the microsecond of %s. Pass on one that a range gives"
-              .formatted(index, first),
+              .formatted(index, key(key)),
           equal.stream().map(entry -> entry.getValue().id()).toList());
     }
     return equal.isEmpty() ? key : keys.write(equal.getFirst().getKey());
+  }
+
+  /** The least key that such a program sees as equal to this one. */
+  public JsonNode startOfMicrosecond(JsonNode key) {
+    return keys.write(
+        switch ((Object) key(key)) {
+          case Duration time -> time.minusNanos(time.getNano() % MICROSECOND_NANOS);
+          case OffsetDateTime time ->
+              time.truncatedTo(ChronoUnit.MICROS).withOffsetSameInstant(ZoneOffset.MIN);
+          case Temporal time when time.isSupported(NANO_OF_SECOND) ->
+              time.minus(time.get(NANO_OF_SECOND) % MICROSECOND_NANOS, ChronoUnit.NANOS);
+          case Object other -> other;
+        });
   }
 
   /** See {@link Index#putAll}. Of entries with the same key, the last counts. */
