@@ -1,5 +1,7 @@
 # A merge asked about a field that a modify had left alone
 
+**Open again over an undisplayed change,** where this fix [lost an update](a-merge-dropped-an-equal-modify.md).
+
 It was a known issue with a test, and the journal does not say who found it. It came with [the clash of a `modify` over an undisplayed change](../decisions/what-a-write-was-made-from.md).
 
 **How it showed.** Ann displayed a bore of 65, and Bob made it 200. Her `modify` renamed the pipe, and Bob made the bore 300. `merge` asked about the bore, and keeping hers stored 200.

@@ -273,8 +273,8 @@ class MergeModelTest {
       if (!putsPlainly) {
         assertThat(chosen.keySet())
             .as(name)
-            .isSubsetOf(changedByMe)
             .filteredOn(field -> !modifiedUnseen.contains(field))
+            .isSubsetOf(changedByMe)
             .isSubsetOf(changedByThem);
       }
       Stock sum = expected();

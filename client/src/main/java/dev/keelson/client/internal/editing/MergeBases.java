@@ -71,11 +71,17 @@ final class MergeBases {
     return versionsBetween(range.getMin(), range.getMax());
   }
 
-  /** The one committed value that the written one was made from, if every writer says so. */
+  /**
+   * The one committed value that the written one was made from, if every writer says so. A {@code
+   * modify} over an undisplayed change does not: it may have kept a new value, or set the same.
+   */
   byte @Nullable [] derivedFrom() {
     boolean areDerived =
         writers.stream()
-            .allMatch(edit -> edit.derived.contains(id) || edit.origin == Step.Origin.RESOLVED);
+            .filter(edit -> edit.origin != Step.Origin.RESOLVED)
+            .allMatch(
+                edit ->
+                    edit.derived.contains(id) && edit.versionMadeFrom(id) == RecordedEdit.REPLACED);
     // After a restore, the number of what was replaced may be that of what was displayed.
     return areDerived && (storedBase() != null || first.versionMadeFrom(id) != RecordedEdit.NO_BASE)
         ? replaced()
