@@ -103,7 +103,7 @@ public final class DocumentIndex {
   public JsonNode startOfMicrosecond(JsonNode key) {
     return keys.write(
         switch ((Object) key(key)) {
-          case Duration time -> time.minusNanos(time.getNano() % MICROSECOND_NANOS);
+          case Duration time -> time.minusNanos(time.toNanosPart() % MICROSECOND_NANOS);
           case OffsetDateTime time ->
               time.truncatedTo(ChronoUnit.MICROS).withOffsetSameInstant(ZoneOffset.MIN);
           case Temporal time when time.isSupported(NANO_OF_SECOND) ->
