@@ -3,7 +3,11 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.Database;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Ids;
@@ -40,6 +44,23 @@ class NumbersAfterRecoveryTest extends RestoreFixture {
     assertThat(TakeOverNumbers.highestBeside(0, List.of(old.folder())))
         .isEqualTo(TakeOver.resumeAfter(0));
     assertThat(pageInNewArea(restored(old, file), "later")).isGreaterThan(lost + (1 << 26));
+  }
+
+  @Test
+  void theSecondSiteOfARestoreConfirmsNoCommitOfTheOriginal() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    long lost = connect(old.options()).write(tx -> tx.create(VALUE));
+    Cluster live = restored(old, file);
+    ClusterFolder folder = live.folder();
+    keelson("add-mirror", "--no-wait", addresses(1), "--folder", folder.path(), live.at()).succeeds();
+    try (Node _ = Node.start(folder.config(folder.nodes().getLast()), Tuning.forHeap(256 << 20))) {
+      Database db = connect(live.options().withTimeout(Clusters.PATIENCE));
+      db.awaitSecondSite(db.write(tx -> tx.create(VALUE)));
+      db.awaitSecondSite(0);
+
+      assertThatThrownBy(() -> db.awaitSecondSite(lost)).isInstanceOf(SnapshotTooOldException.class);
+    }
   }
 
   @Test

@@ -184,6 +184,7 @@ public interface Database extends AutoCloseable {
    * It returns at once if one has kept them.
    *
    * @throws CommitLostException if a take-over has lost it
+   * @throws SnapshotTooOldException if it is from before the database was restored
    * @throws UnavailableException if the second site has not confirmed it within the timeout. The
    *     commit stands at the main site all the same
    * @throws KeelsonException if the database has no second site

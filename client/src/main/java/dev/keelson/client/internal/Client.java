@@ -315,9 +315,11 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   /** The commit with which the database's history begins if it was restored, or else 0. */
   public long restoredAt() {
-    return new Caller(session, timeoutNanos)
-        .call(session.cache(), new Request.Describe(), Reply.Described.class)
-        .restoredAt();
+    return restoredAt(new Caller(session, timeoutNanos));
+  }
+
+  static long restoredAt(Caller caller) {
+    return caller.call(null, new Request.Describe(), Reply.Described.class).restoredAt();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.keelson.client.CommitLostException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LostCommits;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Session;
@@ -17,6 +18,16 @@ record SecondSiteWait(Session session, long timeoutNanos) {
 
   void forCommit(long commit) {
     Caller caller = new Caller(session, timeoutNanos);
+    awaitMirrored(caller, commit);
+    // Asked last, so that no restore can come between.
+    if (commit > 0 && commit < Client.restoredAt(caller)) {
+      throw new SnapshotTooOldException(
+          "Commit %d is from before the database was restored, and may have been lost"
+              .formatted(commit));
+    }
+  }
+
+  private void awaitMirrored(Caller caller, long commit) {
     for (Reply.Mirrored now = ask(caller); ; now = askAgain(caller, "commit " + commit)) {
       if (TakeOver.thatLost(commit, now.takeOvers()) instanceof TakeOver loss) {
         throw new CommitLostException(new LostCommits(loss.lastKept(), commit));
