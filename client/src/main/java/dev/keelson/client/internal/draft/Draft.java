@@ -603,6 +603,11 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
     return true;
   }
 
+  /** The latest commit of which the body's exception may tell. */
+  public long newestSeen() {
+    return Math.max(snapshot(), newestRead);
+  }
+
   /** No display may show the reference without its target. Its later changes do not matter. */
   @Override
   protected void onTargetFound(long target, long version) {
@@ -610,7 +615,11 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
         version > snapshot()
             ? session.<@Nullable Copy>callInOrder(() -> cache.find(target, snapshot()))
             : null;
-    newestRead = Math.max(newestRead, then != null && then.number() != 0 ? then.number() : version);
+    if (then != null && then.number() != 0) {
+      newestRead = Math.max(newestRead, then.number());
+    } else if (then != null || version <= snapshot() || !isOffline()) {
+      newestRead = Math.max(newestRead, version);
+    } // Otherwise an offline view cannot read the target, and so does not call it absent.
   }
 
   /** An edit needs the number of all that it reads. */

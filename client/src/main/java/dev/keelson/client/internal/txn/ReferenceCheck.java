@@ -49,9 +49,11 @@ final class ReferenceCheck {
           tx.checkOpen();
           holders.forEach(check::addReferencesOf);
           targets.forEach(check::add);
-          check.settle();
+          if (!tx.isOffline()) {
+            check.settle();
+          }
         });
-    return check.isSettled()
+    return check.isSettled() || tx.isOffline()
         ? OptionalLong.empty()
         : OptionalLong.of(check.unknown.toSet().toArray()[0]);
   }
@@ -71,10 +73,10 @@ final class ReferenceCheck {
     }
   }
 
-  /** The references in the value that a write replaces, sorted. */
+  /** The references in the value that a write replaces, sorted. Offline it may not be at hand. */
   private long[] heldBefore(long holder) {
     long[] held =
-        !tx.writes.created().contains(holder) && tx.inspectValue(holder) instanceof byte[] value
+        !tx.isOffline() && !tx.writes.created().contains(holder) && tx.inspectValue(holder) instanceof byte[] value
             ? references.apply(value)
             : new long[0];
     Arrays.sort(held);
