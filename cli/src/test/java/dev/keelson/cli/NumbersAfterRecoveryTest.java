@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.client.Database;
 import dev.keelson.client.SnapshotTooOldException;
-import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.TakeOver;
@@ -53,13 +53,15 @@ class NumbersAfterRecoveryTest extends RestoreFixture {
     long lost = connect(old.options()).write(tx -> tx.create(VALUE));
     Cluster live = restored(old, file);
     ClusterFolder folder = live.folder();
-    keelson("add-mirror", "--no-wait", addresses(1), "--folder", folder.path(), live.at()).succeeds();
+    keelson("add-mirror", "--no-wait", addresses(1), "--folder", folder.path(), live.at())
+        .succeeds();
     try (Node _ = Node.start(folder.config(folder.nodes().getLast()), Tuning.forHeap(256 << 20))) {
       Database db = connect(live.options().withTimeout(Clusters.PATIENCE));
       db.awaitSecondSite(db.write(tx -> tx.create(VALUE)));
       db.awaitSecondSite(0);
 
-      assertThatThrownBy(() -> db.awaitSecondSite(lost)).isInstanceOf(SnapshotTooOldException.class);
+      assertThatThrownBy(() -> db.awaitSecondSite(lost))
+          .isInstanceOf(SnapshotTooOldException.class);
     }
   }
 

@@ -83,13 +83,32 @@ class RecentAfterNewsTest {
     session.readRecent(AGE, view -> view.get(spur));
     redraw();
     bob.write(tx -> tx.put(spur, new Pipe(8)));
-    // Its cache then has the change, of which nobody has been told.
-    Client client = (Client) ann.raw();
-    client.fetcher.readIndex(client.session.cache(), client.fetcher.newDeadline());
+    cacheTheChange();
 
     session.writeRecent(AGE, "drag", tx -> tx.put(fitting, new Fitting(pipe), new Fitting(spur)));
 
     assertThat(redraw()).isEqualTo(new Pipe(7));
+  }
+
+  @Test
+  void norAreARecentEditThatThrewAndAnEmptyListOfClashes() {
+    drawAndLetAColleagueWiden();
+    cacheTheChange();
+    Consumer<ObjectTransaction> refusal =
+        tx -> {
+          throw new IllegalArgumentException("The bore is " + tx.get(pipe).bore);
+        };
+
+    assertThatThrownBy(() -> session.writeRecent(AGE, "drag", refusal)).hasMessage("The bore is 1");
+    assertThat(redraw()).isEqualTo(new Pipe(1));
+    assertThat(session.clashes()).isEmpty();
+    assertThat(redraw()).isEqualTo(new Pipe(1));
+  }
+
+  /** The program has then not been told of it. */
+  private void cacheTheChange() {
+    Client client = (Client) ann.raw();
+    client.fetcher.readIndex(client.session.cache(), client.fetcher.newDeadline());
   }
 
   private void drawAndLetAColleagueWiden() {

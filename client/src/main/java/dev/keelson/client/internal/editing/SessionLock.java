@@ -11,6 +11,7 @@ import dev.keelson.client.internal.session.StackHeadroom;
 import dev.keelson.client.internal.txn.Transactions;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Held by whoever changes or checks a session's edits, also while waiting. */
@@ -37,21 +38,28 @@ final class SessionLock {
    * its exception may tell of the present, so no recent view goes behind that.
    */
   <T> T online(Supplier<T> work) {
-    T result = forEdit(work);
-    shared.recent.stayFromNow(state.log.cache);
-    return result;
+    return online(work, result -> true);
   }
 
-  /** The same for work whose result is an edit, which says itself how much it has read. */
-  <T> T forEdit(Supplier<T> work) {
+  /** The same for work of which only some results tell of the present. */
+  <T> T online(Supplier<T> work, Predicate<T> isNews) {
     try {
-      return holding(true, work);
+      T result = holding(true, work);
+      if (isNews.test(result)) {
+        shared.recent.stayFromNow(state.log.cache);
+      }
+      return result;
     } catch (UnavailableException | OverloadedException | InDoubtException toldNothing) {
       throw toldNothing;
     } catch (RuntimeException | Error e) {
       shared.recent.stayFromNow(state.log.cache);
       throw e;
     }
+  }
+
+  /** The same for an edit, which says itself how much it has read, also if it throws. */
+  <T> T forEdit(Supplier<T> work) {
+    return holding(true, work);
   }
 
   /** Does work that needs no cluster itself, and may go on if the last outcome is forgotten. */

@@ -76,7 +76,9 @@ final class ReferenceCheck {
   /** The references in the value that a write replaces, sorted. Offline it may not be at hand. */
   private long[] heldBefore(long holder) {
     long[] held =
-        !tx.isOffline() && !tx.writes.created().contains(holder) && tx.inspectValue(holder) instanceof byte[] value
+        !tx.isOffline()
+                && !tx.writes.created().contains(holder)
+                && tx.inspectValue(holder) instanceof byte[] value
             ? references.apply(value)
             : new long[0];
     Arrays.sort(held);
