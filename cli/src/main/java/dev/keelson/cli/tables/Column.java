@@ -30,7 +30,8 @@ public record Column(String name) {
       return MissingNode.getInstance();
     }
     long target = follow(view, id, steps[0], reference);
-    return view.get(target) instanceof byte[] stored && Document.isDocument(stored)
+    byte[] stored = view.get(target);
+    return stored != null && Document.isDocument(stored)
         ? new Column(steps[1]).valueIn(target, Documents.read(stored).fields(), view)
         : MissingNode.getInstance();
   }
