@@ -138,7 +138,7 @@ final class Run {
   void browseNested(Keelson db) {
     db.read(
         nested -> {
-          Run inner = new Run(nested, data, random.nextLong());
+          Run inner = new Run(nested, data, random.nextLong(), false);
           inner.browse();
           return steps.addAll(inner.steps);
         });
