@@ -48,6 +48,9 @@ A body that was denied, or listed the roots, on rights that turn out stale runs 
 
 A cluster of three nodes of 0.7.0 was upgraded under running programs. The group's new library and the firm's old one had no error, and their followed queries went on. The group's old library got the refusal. A writer of 0.7.0 then set 100 roots with the group's cache file: all 601 were there, and the group saw its 101.
 
+An independent model tester then found two faults. I had taken the list of areas beside the cache file for unreleased, and changed its form, so a laptop of 0.7.0 that started offline with 0.8.0 could create nothing. It has the old form again, with one more byte for a group that has its own roots (`AreasFileTest`).
+And a followed query over `roots()` missed a grant, which changes no object. It now runs again when the client's pages of roots change (`GroupRootsTest.followedListOfRootsGainsThoseOfAGrantedArea`), unless it is so large that it polls.
+
 ## The first design, which was undone
 
 It is kept as [a diff](a-group-gets-its-own-roots.diff). An independent model tester broke it in two ways, each worse than the leak:

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,6 +188,25 @@ class GroupRootsTest extends AreaFixture {
       owner.write(tx -> tx.setRoot("main", other));
 
       assertThat(found.take()).isEqualTo(other);
+    }
+  }
+
+  @Test
+  void followedListOfRootsGainsThoseOfAGrantedArea() throws InterruptedException {
+    area("grant", "ferry", "yard", "none");
+    Keelson yard = open(yard());
+    BlockingQueue<Long> found = new LinkedBlockingQueue<>();
+    try (var _ =
+        yard.follow(
+            view ->
+                view.raw().roots().keySet().stream()
+                    .map(name -> view.root(Root.of(name, Part.class))),
+            now -> now.present().forEach(part -> found.add(part.ref().id())))) {
+      area("grant", "ferry", "yard", "read");
+      assertThat(found.poll(1, TimeUnit.MINUTES)).isEqualTo(ferry);
+
+      area("grant", "tug", "yard", "read");
+      assertThat(found.poll(1, TimeUnit.MINUTES)).isEqualTo(tug);
     }
   }
 

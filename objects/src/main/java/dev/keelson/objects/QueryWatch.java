@@ -113,7 +113,8 @@ final class QueryWatch<T> {
   private Answer<T> answer() {
     Answer<T> answer = database.read(this::ask);
     boolean polls = answer.view.hasScannedFully() && answer.read.size() > MOST_WATCHED_OF_A_TABLE;
-    if (polls || answer.read.without(watched).pageCount() > 0) {
+    // One that has read nothing is a group's without areas, which must hear of a grant.
+    if (polls || watched.pageCount() == 0 || answer.read.without(watched).pageCount() > 0) {
       // The old watch ends first, since both together may pass the limit.
       current.get().close();
       watched = ObjectSet.EMPTY;

@@ -528,7 +528,8 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   @Override
   public Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged) {
-    return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
+    return watches.watchForQuery(
+        ended.cache, objects, ended.snapshot(), ended.rootPages, onChanged);
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.cachefile;
 
-import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FileFacts;
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Rights;
@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AreasFile {
   private static final Codec<Reply.Scope> CODEC =
-      Codec.of(Reply.Scope.class).at(FormatVersion.V0_8);
+      Codec.of(Reply.Scope.class).at(FormatVersion.V0_7);
 
   private static final System.Logger LOG = System.getLogger(AreasFile.class.getName());
 
@@ -34,10 +35,10 @@ final class AreasFile {
   }
 
   /** Null if it cannot be read, or has only the areas of a group that the client is not in. */
-  @Nullable Rights read(Platform client) {
+  @Nullable Rights read(Predicate<String> mayBeIn) {
     try {
-      Rights rights = CODEC.decode(Files.readAllBytes(path)).rights();
-      return !rights.isRestricted() || client.mayBeIn(rights.group()) ? rights : null;
+      Rights rights = decode(Files.readAllBytes(path));
+      return !rights.isRestricted() || mayBeIn.test(rights.group()) ? rights : null;
     } catch (NoSuchFileException e) {
       return Rights.FULL;
     } catch (IOException | MalformedException e) {
@@ -54,8 +55,23 @@ final class AreasFile {
     }
   }
 
+  /** As 0.7.0 does, with one more byte for a group that has its own roots. */
+  private static byte[] encode(Rights rights) {
+    byte[] scope = CODEC.encode(new Reply.Scope(rights.group(), rights.areas(), false));
+    return rights.hasOwnRoots() ? Arrays.copyOf(scope, scope.length + 1) : scope;
+  }
+
+  private static Rights decode(byte[] bytes) {
+    Input in = new Input(bytes, 0, bytes.length);
+    Reply.Scope scope = CODEC.read(in);
+    if (in.remaining() > 1) {
+      throw new MalformedException("the areas are followed by other bytes");
+    }
+    return new Rights(scope.group(), scope.areas(), in.remaining() == 1);
+  }
+
   private void write(Rights rights) throws IOException {
-    byte[] bytes = CODEC.encode(Reply.Scope.of(rights));
+    byte[] bytes = encode(rights);
     if (rights.areas().isEmpty()) {
       Files.deleteIfExists(path);
     } else if (!FileFacts.exists(path) || !Arrays.equals(Files.readAllBytes(path), bytes)) {

@@ -390,7 +390,7 @@ public final class CacheFile implements Session.Participant {
       startAfresh(saving);
       erasure.removeUnlessNeeded();
     }
-    saving.remember(areas.read(session.platform));
+    saving.remember(areas.read(session.platform::mayBeIn));
     loader.restorePicture(saving, ownCommit);
     loader.begin(saving, atOnce);
     upkeep.start();

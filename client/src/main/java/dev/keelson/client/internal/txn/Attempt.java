@@ -103,7 +103,7 @@ public class Attempt extends OnlineView {
   private final ObjectSet hotObjects;
 
   /** As the body began. A group has one for each area that it may read. */
-  private final List<Long> rootPages = cache.rootPages();
+  public final List<Long> rootPages = cache.rootPages();
 
   private @Nullable Deadline deadline;
   private long indexedPage = NO_PAGE;

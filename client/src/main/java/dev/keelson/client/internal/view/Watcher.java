@@ -110,6 +110,9 @@ final class Watcher {
 
   private Rights rightsChecked = Rights.FULL;
 
+  /** Those of the client when its query last ran. Null if it watches for no query. */
+  @Nullable List<Long> queryRootPages;
+
   Watcher(
       Session session,
       Fetcher fetcher,
@@ -235,7 +238,9 @@ final class Watcher {
               denials.add(new Change(id, Change.DENIED, null));
             }
           });
-      if (!denials.isEmpty()) {
+      boolean hasOtherRoots = queryRootPages != null && !queryRootPages.equals(rights.rootPages());
+      queryRootPages = hasOtherRoots ? rights.rootPages() : queryRootPages;
+      if (!denials.isEmpty() || hasOtherRoots) {
         tell(denials);
       }
     }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's watches, indexed by page. A push only moves the cache, which notes the watched
@@ -67,19 +68,22 @@ public final class Watches implements Session.Participant {
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
-    return open(cache, objects, true, fetcher.readIndex(cache, fetcher.newDeadline()), listener);
+    return open(cache, objects, null, fetcher.readIndex(cache, fetcher.newDeadline()), listener);
   }
 
-  /** Tells of the changes after this commit to these very objects, and to no parts under them. */
-  public Watch watch(
-      Cache cache, ObjectSet objects, long since, Consumer<List<Watch.Change>> listener) {
-    return open(cache, objects, false, since, listener);
+  /**
+   * Tells of the changes after this commit to these very objects, and to no parts under them. It
+   * also tells once the client has other pages of roots than the query had, as after a grant.
+   */
+  public Watch watchForQuery(
+      Cache cache, ObjectSet objects, long since, List<Long> rootPages, Runnable onChanged) {
+    return open(cache, objects, rootPages, since, changes -> onChanged.run());
   }
 
   private Watch open(
       Cache cache,
       ObjectSet objects,
-      boolean withParts,
+      @Nullable List<Long> queryRootPages,
       long since,
       Consumer<List<Watch.Change>> listener) {
     for (int i = 0; i < objects.pageCount(); i++) {
@@ -99,10 +103,11 @@ public final class Watches implements Session.Participant {
             reports,
             threads,
             objects,
-            withParts ? this::move : null,
+            queryRootPages == null ? this::move : null,
             listener,
             cache,
             since);
+    watcher.queryRootPages = queryRootPages;
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {
