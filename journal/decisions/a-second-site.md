@@ -123,7 +123,7 @@ The numbers are the scripts of `SecondSiteTest` that then fail.
 - An independent model tester saw wiped nodes take 45 to 78 s to fetch a history of 25,000 small commits and 210 baselines, 60 ms away, after several take-overs. The cause is not traced. We guessed a round trip for each checkpoint, but in the simulation 480 checkpoints took 4 s, and 300 baselines 8 s.
 - A mirror that refuses a workstation does not name the main site, so a program that starts must have been given both.
 - [Some sites](catching-up-in-two-groups.md) still cannot take over while they copy after a long outage.
-- If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. Only `salvage` helps. The loss of the old site in that time is handled.
+- If the *new* main site is lost in the seconds while a switch-over moves the votes, the old one has no whole mirror yet. That is [fixed since](../bugs/a-switch-over-that-was-cut-short.md).
 - A workstation keeps its cache only if its epoch is one that the second site knew. One that worked on under a later leader of the old site starts afresh.
 - Closing an alternative after a take-over logs a stack trace.
 - A clash over a read of a lost commit says so, and names no author. One over an index's entry, or over a plain `put` of what the session only showed, may still name a surviving commit.

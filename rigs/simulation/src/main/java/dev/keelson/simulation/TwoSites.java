@@ -150,6 +150,13 @@ final class TwoSites {
     swap();
   }
 
+  /** After a change of sites that may have ended either way. */
+  void followLeader() {
+    if (second.contains(cluster.leader().orElseThrow())) {
+      swap();
+    }
+  }
+
   /** Runs the command once, as `keelson take-over` does. */
   TakeOverPlan takeOver(Machine... gone) {
     TakeOverPlan plan = startTakeOver(cluster.addWorkstation(), second, gone).get();

@@ -781,6 +781,16 @@ class SecondSiteTest {
   void theSitesSwapOnlyOnceTheSecondHasTheLastCommit() {
     addSecondSite();
     sites.narrowLink(1 << 20);
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return from <= yard.size()
+                || to > yard.size()
+                || !(message instanceof PeerMessage.Appended);
+          }
+        });
+    world.run(SECONDS); // A node that does not answer the leader is given no vote.
     long[] parts = createParts(400);
 
     sites.switchOver();
@@ -795,9 +805,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The old site still has the votes, so it counts as a main site that answers",
-      withExceptions = AssertionError.class)
   void theOldSiteCanTakeOverIfTheNewOneIsLostDuringASwitchOver() {
     addSecondSite();
     ann.increment(counter);
@@ -872,9 +879,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The old site has given up its shards, and the new one has too few votes",
-      withExceptions = AssertionError.class)
   void commitsGoOnIfTheLinkIsCutDuringASwitchOver() {
     addSecondSite();
     sites.switchOver();
@@ -961,7 +965,7 @@ class SecondSiteTest {
 
   /** The old site's voters alone log it, and after their restart they send snapshots. */
   @Test
-  void theHistoryKeepsACommitThatWasMadeWhileTheVotesMoved() {
+  void theHistoryKeepsACommitThatWasSentWhileTheVotesMoved() {
     addSecondSite();
     Set<Class<?>> lost = new HashSet<>(Set.of(PeerMessage.Appended.class));
     cluster.addTap(
@@ -985,6 +989,8 @@ class SecondSiteTest {
     yard.forEach(Machine::crash);
     yard.forEach(Machine::start);
     lost.clear();
+    scene.await("a leader", () -> cluster.leader().isPresent());
+    sites.followLeader();
     sites.awaitMirrored();
     world.run(5 * SECONDS);
     assertThat(ann.<Long>call(db -> db.history().oldest())).isZero();

@@ -23,7 +23,10 @@ public final class MirrorLimits {
   /** The first leader of a site that has restarted waits this long for its mirrors' word. */
   public static final long START_MICROS = 2_000_000;
 
-  /** A switch-over holds commits for this long at most, and needs a shorter lag to begin. */
+  /**
+   * A switch-over waits this long for the last commit to cross, and as long again for the votes. It
+   * needs a shorter lag to begin.
+   */
   public static final long SWITCH_MICROS = 4_000_000;
 
   private MirrorLimits() {}

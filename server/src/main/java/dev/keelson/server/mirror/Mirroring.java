@@ -63,7 +63,7 @@ public final class Mirroring {
     takeOver = new TakeOverSteps(parts, this::held);
     rollback = new RollbackWatch(context, raft, feed, site);
     raft.takeSnapshotsIf(index -> mirror == null || mirror.mayJumpTo(index));
-    raft.applyOnlyIf(parts.shards::keepsUpWithLog);
+    raft.applyOnlyIf(() -> (isHeldBack || !mustHoldBack()) && parts.shards.keepsUpWithLog());
     followRole();
   }
 
@@ -163,7 +163,7 @@ public final class Mirroring {
             : "is a mirror, and hears no leader at the main site. Check the link. If that site is lost, see `keelson take-over`");
   }
 
-  /** A node that still has a vote, after a switch-over, has no shard that is known to be whole. */
+  /** A node that still has a vote after a switch-over by 0.7.0 has no shard known to be whole. */
   private Held held() {
     if (mirror != null) {
       return mirror.held();
@@ -193,7 +193,7 @@ public final class Mirroring {
       cut.forget();
     }
     boolean isMirror = topology.isMirror(context.node());
-    boolean follows = isMirror && !raft.voters().contains(context.node());
+    boolean follows = followsWithoutVote();
     if (mirror != null && !(follows && mirror.matchesLog())) {
       mirror.close();
       mirror = null;
@@ -202,8 +202,19 @@ public final class Mirroring {
       mirror = new Mirror(parts, site, sources);
     }
     parts.reader.setMirrorSources(isMirror ? sources : null);
-    isHeldBack =
-        mirror != null && mirror.staysMirror() && Eras.of(raft.term()) == feed.ledger().era();
+    isHeldBack = mustHoldBack();
     raft.holdBack(isHeldBack);
+  }
+
+  private boolean followsWithoutVote() {
+    return feed.ledger().topology().isMirror(context.node())
+        && !raft.voters().contains(context.node());
+  }
+
+  /** The entry that makes this true may be followed at once by commits of the other site. */
+  private boolean mustHoldBack() {
+    return followsWithoutVote()
+        && (mirror == null || mirror.staysMirror())
+        && Eras.of(raft.term()) == feed.ledger().era();
   }
 }

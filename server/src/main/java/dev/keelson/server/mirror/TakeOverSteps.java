@@ -1,5 +1,6 @@
 package dev.keelson.server.mirror;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.MirrorState.Held;
 import dev.keelson.protocol.MirrorState.Role;
@@ -118,7 +119,7 @@ final class TakeOverSteps {
     Role role = roleIn(whole);
     Topology site = whole.topology().siteOf(context.node());
     Held held =
-        role == Role.MIRROR
+        role == Role.MIRROR && !hasKeptShards(whole)
             ? mirrored.get()
             : new Held(
                 raft.lastIndex(),
@@ -154,6 +155,11 @@ final class TakeOverSteps {
         hasCaughtUp);
   }
 
+  /** Nothing is committed while a mirror has a vote, so its site still has all as a main one. */
+  private boolean hasKeptShards(Ledger whole) {
+    return raft.voters().contains(context.node()) && whole.version().includes(FormatVersion.V0_8);
+  }
+
   private Role roleIn(Ledger whole) {
     Topology topology = whole.topology();
     if (topology.member(context.node()).isEmpty()) {
@@ -170,7 +176,7 @@ final class TakeOverSteps {
   private boolean mayFollow(int sender) {
     Ledger whole = feed.ledgerAfter(raft.unapplied());
     return switch (roleIn(whole)) {
-      case MIRROR -> !raft.voters().contains(context.node());
+      case MIRROR -> !raft.voters().contains(context.node()) || whole.topology().isMirror(sender);
       case SWITCHING -> whole.topology().node(sender).isPresent();
       case EMPTY, MAIN, TAKING_OVER -> false;
     };

@@ -404,6 +404,7 @@ public final class Raft {
 
   /** Only for a node whose whole log is committed. Its acknowledgements are held back too. */
   public void holdBack(boolean holds) {
+    commitIndex = holds && !isHeldBack ? appliedIndex : commitIndex;
     isHeldBack = holds;
   }
 

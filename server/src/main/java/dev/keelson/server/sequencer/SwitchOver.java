@@ -1,6 +1,7 @@
 package dev.keelson.server.sequencer;
 
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Swaps the sites with no loss. It turns commits and other lasting changes away, which their
  * clients send again, until the second site has the last one. Then the mirrors become the replicas,
  * and {@link VoterPlanner} moves the votes after them.
+ *
+ * <p>The hold lasts until the old site has no vote, since a voter applies a commit without waiting
+ * for its values. So that site stays whole. If the votes cannot be moved, its leader swaps the
+ * sites back, and without a leader it can take over.
  */
 final class SwitchOver {
   private static final Refused HOLDING =
@@ -31,6 +36,9 @@ final class SwitchOver {
   /** When the hold began, on the log's clock. */
   private long holdSinceMillis;
 
+  /** Since when this node has led from the site that has given up its shards. */
+  private long strandedSinceMicros = Long.MAX_VALUE;
+
   SwitchOver(
       SequencerContext context,
       LogLink log,
@@ -46,7 +54,7 @@ final class SwitchOver {
 
   /** Why no commit may be decided just now, or null. */
   @Nullable Refused objection() {
-    return isHolding() ? HOLDING : null;
+    return isHolding() || movesVotes() ? HOLDING : null;
   }
 
   /**
@@ -63,7 +71,7 @@ final class SwitchOver {
           case Request.Ticketed ticketed -> objection(from, ticketed.change()) != null;
           default -> false;
         };
-    return lasts && (isHolding() || ledger.topology().isMirror(from)) ? HOLDING : null;
+    return lasts && (objection() != null || ledger.topology().isMirror(from)) ? HOLDING : null;
   }
 
   /** It is asked again until the node is at the main site. */
@@ -83,7 +91,7 @@ final class SwitchOver {
       return invalid(
           "The second site does not have %d copies of every shard"
               .formatted(topology.fewestCopies()));
-    } else if (cut == null || log.voters().stream().anyMatch(topology::isMirror)) {
+    } else if (cut == null || movesVotes()) {
       return new Refused(Reason.UNAVAILABLE, "The last change of leader or site is not over");
     } else if (!cut.isReady()
         || 1000 * (ledger.timeMillis() - cut.logMillis()) > MirrorLimits.SWITCH_MICROS / 2) {
@@ -101,11 +109,35 @@ final class SwitchOver {
     if (isHolding() && latest.isReady() && ledger.topology().hasMirrors()) {
       deferred.numberAll();
       if (latest.commit() == ledger.commitNumber() && latest.logMillis() > holdSinceMillis) {
-        editor.rearrange(ledger.topology().swapped(ledger.commitNumber()));
-        holdUntilMicros = Long.MIN_VALUE;
-        cut = null;
+        swap();
       }
     }
+  }
+
+  /** Whether the sites have been swapped, and the old one still has a vote. */
+  boolean movesVotes() {
+    Topology topology = ledger.topology();
+    return topology.hasMirrors() && log.voters().stream().anyMatch(topology::isMirror);
+  }
+
+  /** A leader of release 0.7.0 may have committed since the swap, so it must not be undone. */
+  void tick() {
+    if (!ledger.topology().isMirror(context.node())) {
+      strandedSinceMicros = Long.MAX_VALUE;
+      return;
+    }
+    strandedSinceMicros = Math.min(strandedSinceMicros, context.now());
+    if (context.now() - strandedSinceMicros >= MirrorLimits.SWITCH_MICROS
+        && movesVotes()
+        && ledger.version().includes(FormatVersion.V0_8)) {
+      swap();
+    }
+  }
+
+  private void swap() {
+    editor.rearrange(ledger.topology().swapped(ledger.commitNumber()));
+    holdUntilMicros = Long.MIN_VALUE;
+    cut = null;
   }
 
   private boolean isHolding() {

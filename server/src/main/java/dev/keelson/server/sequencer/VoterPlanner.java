@@ -33,11 +33,18 @@ final class VoterPlanner {
     ReplicaLayout layout =
         new ReplicaLayout(ledger.topology(), node -> log.isInStep(node) && !ledger.isRevoked(node));
     int recruit = layout.bestBeside(sound, voters);
-    if (voters.size() > wanted && sound.size() >= Math.min(wanted, voters.size() - 1)) {
+    // A switch-over does not wait for a node of the new site that is down.
+    boolean endsSwitchOver =
+        recruit == 0
+            && 2 * sound.size() > wanted
+            && voters.stream().anyMatch(ledger.topology()::isMirror);
+    if (endsSwitchOver
+        || (voters.size() > wanted && sound.size() >= Math.min(wanted, voters.size() - 1))) {
       int surplus =
           voters.stream()
               .max(
-                  Comparator.comparing(nodes::isLost)
+                  Comparator.comparing(ledger.topology()::isMirror)
+                      .thenComparing(nodes::isLost)
                       .thenComparing(node -> !log.isInStep(node))
                       .thenComparingLong(node -> Math.max(1, layout.zoneMates(node, voters)))
                       .thenComparing(node -> node != context.node()))

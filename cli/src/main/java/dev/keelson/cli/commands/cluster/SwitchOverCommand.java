@@ -47,7 +47,7 @@ public final class SwitchOverCommand extends Subcommand {
     StatusCommand.print(after, out());
     if (!isDone(after)) {
       throw new CommandException(
-          "The switch-over is unfinished. Keep both sites running, and run this again.");
+          "The switch-over is unfinished, or was undone. Keep both sites running, and run this again.");
     }
     return 0;
   }
