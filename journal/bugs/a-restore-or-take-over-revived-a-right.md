@@ -14,6 +14,6 @@
 
 **Not chosen.** Waiting for the second site before a withdrawal takes effect would leave the right in force for the whole outage. Sending the notes inside the order to take over would be atomic, but they would have to be stored with the promise, and pass through the election.
 
-**What it costs, and leaves.** Both commands exit 1 while the second site is away. At first a withdrawal [outlasted a later grant](a-right-that-was-granted-again-went-missing.md). An announcement is in memory, so a mirror that restarts in those seconds forgets it, and nodes before version 0.8 take none. A revoked node is only named by `take-over`, since the site may need it. If the nodes, the rehearsals and the folder are all lost, nobody knows of the withdrawal.
+**What it costs, and leaves.** Both commands exit 1 while the second site is away. At first a withdrawal [outlasted a later grant](a-right-that-was-granted-again-went-missing.md). The announcement was in memory, and is [replaced by an entry in the log](a-take-over-forgot-whom-to-keep-out.md). A revoked node is only named by `take-over`, since the site may need it. If the nodes, the rehearsals and the folder are all lost, nobody knows of the withdrawal.
 
 **Tests.** `LastingWithdrawalsTest`. All but that of the announcement, whose call is new, failed without the fix.

@@ -30,6 +30,7 @@ A node that has stopped also no longer counts in a quorum read. It did, until it
 
 **The price.** Two messages between nodes, of which a mirror sends one to each main node five times a second while it has no leader. Nothing otherwise.
 
-**What is left.** A site from before its first mirror does not wait at its start, so it serves until a mirror's word arrives. A site whose nodes are all revoked stops only with TLS, without which a drain revokes nobody, and only beside a mirror that it knew.
+**What is left.** We wrote here that a site from before its first mirror does not wait at its start, and so serves until a mirror's word arrives. That holds only in the simulation. A real node leaves 2 s for a restored database's call before it stands for election, and a mirror dials again within 0.1 s, or 1 s if nothing answers. Three nodes as processes were rolled back three times beside a polling workstation, which read nothing. With the mirrors stopped it read the old data. `RolledBackDisksTest.aNodeFromBefore...` keeps that so.
+A site whose nodes are all revoked stops only with TLS, without which a drain revokes nobody, and only beside a mirror that it knew.
 
 **Tests.** `RolledBackVotersTest`, and `RolledBackDisksTest.aNodeThatHasBeenDrained...` on real nodes. `RolledBackSiteTest.noCommitIsConfirmed...` withholds the logs' comparison, so it now withholds the new message too.

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
-import dev.keelson.client.ClientOptions;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.client.internal.TakeOverRun;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Right;
 import dev.keelson.server.host.Tuning;
@@ -305,31 +305,33 @@ class LastingWithdrawalsTest extends RestoreFixture {
     }
   }
 
+  /** The command ends with its order, and so repeats nothing. */
   @Test
-  void announcedWithdrawalKeepsTheGroupOutUntilItIsRepeated() {
-    Path bob = scratch.resolve("bob");
-    keelson(
-            "credentials",
-            "issue",
-            "--folder",
-            live.folder().path(),
-            "--name=bob",
-            "--group=yard",
-            "--out",
-            bob)
+  void whatATakeOverWasToldOutlastsItsCommandAndARestart() throws IOException {
+    Path ann = issue(live, "ann", "ann");
+    String address = addresses(1).getFirst();
+    keelson("add-mirror", "--no-wait", address, "--folder", live.folder().path(), live.at())
         .succeeds();
-    ClientOptions member = live.options().withCredentials(bob);
-    var withdrawal = new Areas.Withdrawal("ferry", new Areas.Grant("yard", Right.READ));
-    try (AdminClient admin = AdminClient.connect(live.options())) {
-      admin.keepOut(live.addresses().getFirst(), List.of(), List.of(withdrawal));
+    Cluster second = new Cluster(live.folder(), List.of(address), List.of());
+    try (Node _ = startMirror();
+        AdminClient admin = AdminClient.connect(live.options().withTimeout(Clusters.PATIENCE));
+        AdminClient far = AdminClient.connect(second.options())) {
+      assertThat(admin.awaitSecondSite()).isTrue();
+      live.stop();
+      TakeOverRun run = far.takeOver();
+      run.keepOut(
+          List.of("ann"),
+          List.of(new Areas.Withdrawal("ferry", new Areas.Grant("yard", Right.READ))));
+      assertThat(run.carryOut((TakeOverPlan.Possible) run.plan()))
+          .isInstanceOf(TakeOverPlan.Ready.class);
+      assertThat(rightsIn(second)).contains("yard: read");
     }
 
-    assertThatThrownBy(() -> connect(member.withTimeout(BRIEF)))
-        .isInstanceOf(UnavailableException.class);
-
-    grant(live, "yard", "read").succeeds();
-    grant(live, "yard", "write").succeeds();
-    assertThat(connect(member.withArea("ferry")).write(tx -> tx.create(VALUE))).isPositive();
+    try (Node _ = startMirror()) {
+      assertThatThrownBy(() -> connect(second.options().withCredentials(ann)))
+          .isInstanceOf(AccessDeniedException.class);
+      assertThat(rightsIn(second)).contains("dock: write, yard: read");
+    }
   }
 
   private Node startMirror() {

@@ -142,6 +142,31 @@ class RolledBackDisksTest extends RestoreFixture {
     }
   }
 
+  /** It knows of no mirror to wait for, but every restarted node leaves time to be called. */
+  @Test
+  void aNodeFromBeforeItsMirrorServesNobodyFromItsStart() throws IOException {
+    Cluster cluster = cluster(1);
+    copyDisk(cluster);
+    String folder = "--folder=" + cluster.folder().path();
+    keelson("add-mirror", "--no-wait", addresses(1), folder, cluster.at()).succeeds();
+    NodeConfig old = cluster.folder().config(1);
+    try (Node _ = start(cluster, 2)) {
+      try (AdminClient admin =
+          AdminClient.connect(cluster.options().withTimeout(Clusters.PATIENCE))) {
+        create(cluster, 1);
+        assertThat(admin.awaitSecondSite()).isTrue();
+      }
+      cluster.stop();
+      Files.move(old.data(), scratch.resolve("discarded"));
+      Files.move(scratch.resolve("copy"), old.data());
+
+      try (Node _ = start(cluster, 1)) {
+        assertThatThrownBy(() -> objectsOf(cluster.options().withTimeout(BRIEF.multipliedBy(3))))
+            .isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
   private static Node start(Cluster cluster, int node) {
     return Node.start(cluster.folder().config(node), Tuning.forHeap(256 << 20));
   }

@@ -627,14 +627,6 @@ public sealed interface Request {
     record DescribeRights() implements Local {}
 
     /**
-     * Has this node open no session for these names and groups until its ledger has their
-     * revocations and withdrawals, which a take-over is about to lose and repeat.
-     */
-    @Tag(234)
-    @Since(FormatVersion.V0_8)
-    record KeepOut(List<String> names, List<Areas.Withdrawal> withdrawals) implements Local {}
-
-    /**
      * Prepares this node to {@link Retire}. It proposes nothing as a leader until it is resumed or
      * restarted, and serves reads as before.
      *
@@ -699,10 +691,20 @@ public sealed interface Request {
     @Since(FormatVersion.V0_7)
     record LeaveMainSite(long database, long term) implements OfTakeOver {}
 
-    /** Once a majority has promised the term, has this node end its log at the index, and stand. */
+    /**
+     * Once a majority has promised the term, has this node end its log at the index, and stand. It
+     * logs the revocations and withdrawals with that, so that those clients never get in. The
+     * command repeats them in any case, since a cluster before version 0.8 is not sent them.
+     */
     @Tag(215)
     @Since(FormatVersion.V0_7)
-    record TakeOverAt(long database, long term, long index) implements OfTakeOver {}
+    record TakeOverAt(
+        long database,
+        long term,
+        long index,
+        @Since(value = FormatVersion.V0_8, droppable = true) List<String> revoked,
+        @Since(value = FormatVersion.V0_8, droppable = true) List<Areas.Withdrawal> withdrawals)
+        implements OfTakeOver {}
 
     /** Answered {@link Reply.Identity}. */
     @Tag(116)

@@ -291,11 +291,6 @@ public final class AdminClient implements Admin {
     return rightsAt(addresses.getLast());
   }
 
-  /** See {@link Request.Admin.KeepOut}. */
-  public void keepOut(String address, List<String> names, List<Areas.Withdrawal> withdrawals) {
-    Caller.expect(ask(address, new Request.Admin.KeepOut(names, withdrawals)), Reply.Done.class);
-  }
-
   public void addMirror(int node, String address, String zone) {
     change(new Request.Admin.AddMirror(node, address, zone));
   }

@@ -5,6 +5,7 @@ import dev.keelson.client.internal.TakeOverPlan.Objection;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Dialer;
 import dev.keelson.client.internal.session.NodeCall;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
@@ -44,6 +45,9 @@ public final class TakeOverRun {
 
   private final Set<Integer> gone = new TreeSet<>();
 
+  private List<String> revoked = List.of();
+  private List<Areas.Withdrawal> withdrawals = List.of();
+
   TakeOverRun(Platform platform, Dialer dialer, List<String> given) {
     this.platform = platform;
     this.dialer = dialer;
@@ -53,6 +57,12 @@ public final class TakeOverRun {
   /** Goes on without these nodes, even if they may have commits that the others lack. */
   public void declareGone(Collection<Integer> nodes) {
     gone.addAll(nodes);
+  }
+
+  /** Has the site go on with these in force, although it may have missed them. */
+  public void keepOut(List<String> names, List<Areas.Withdrawal> rights) {
+    revoked = names;
+    withdrawals = rights;
   }
 
   /** Asks both sites what a take-over would do. It changes nothing. */
@@ -112,7 +122,9 @@ public final class TakeOverRun {
     TakeOverPlan last = TakeOverPlan.ofSite(List.copyOf(promised.values()));
     last = last instanceof TakeOverPlan.Ready ready ? unlessAbsentKnowMore(ready) : last;
     if (last instanceof TakeOverPlan.Ready ready) {
-      var order = new Admin.TakeOverAt(database, term, ready.candidate().held().index());
+      var order =
+          new Admin.TakeOverAt(
+              database, term, ready.candidate().held().index(), revoked, withdrawals);
       if (ask(addressesOf(List.of(ready.candidate())), order).isEmpty()) {
         return withRefusals("The node that was to lead has not confirmed.");
       }

@@ -290,10 +290,6 @@ final class Gateways implements LedgerView.Listener {
             mirroring.carryOut(step, reply -> answer(call, reply));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.DescribeRights(long call) -> answer(call, localAdmin.describeRights());
-        case ToCore.KeepOut(long call, Request.Admin.KeepOut request) -> {
-          publish(new ToGateway.KeepOut(request));
-          answer(call, Reply.DONE);
-        }
         case ToCore.Suspend(long call, Request.Admin.Suspend request) ->
             answer(call, localAdmin.suspend(request));
         case ToCore.Resume(long call, long successor) -> answer(call, localAdmin.resume(successor));

@@ -172,7 +172,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       }
       case ToGateway.InTransit news -> context.setTransit(news.node(), news.transit());
       case ToGateway.RevokedByOriginal news -> revocations.onRevokedByOriginal(news.answer());
-      case ToGateway.KeepOut(Admin.KeepOut request) -> revocations.keptOut.add(request);
       case ToGateway.Heard(int node) -> commits.onHeard(node);
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
@@ -485,7 +484,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
       case Admin.Vouch _,
           Admin.OfTakeOver _,
-          Admin.KeepOut _,
           Admin.Introduce _,
           Admin.Suspend _,
           Admin.Resume _,
@@ -503,10 +501,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
               session,
               Request.Sync.NOW,
               () -> core.ask(ToCore.AskCut::new, reply -> sessions.answer(session, call, reply)));
-      case Admin.KeepOut keep ->
-          core.ask(
-              asked -> new ToCore.KeepOut(asked, keep),
-              reply -> sessions.answer(session, call, reply));
       case Admin.DescribeRights _ ->
           core.ask(ToCore.DescribeRights::new, reply -> sessions.answer(session, call, reply));
       case Admin.DescribeOwn _ ->

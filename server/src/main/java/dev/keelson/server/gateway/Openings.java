@@ -252,8 +252,6 @@ final class Openings implements LedgerView.Listener {
     Ledger ledger = feed.ledger();
     if (isMirror()) {
       return AT_SECOND_SITE;
-    } else if (revocations.keptOut.covers(session.link.principal())) {
-      return "`keelson take-over` has yet to repeat a revocation or a withdrawal for this client";
     } else if (session.link.principal().isRestricted() && ledger.isRehearsal()) {
       // Its rights are those of the backup's time.
       return "it holds a restored database, which serves no group until `keelson promote`";

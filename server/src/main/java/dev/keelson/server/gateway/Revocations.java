@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  final KeptOut keptOut = new KeptOut();
   private final LedgerView feed;
   private final Sessions sessions;
   private final RevocationDoubt doubt;
@@ -123,7 +122,6 @@ final class Revocations {
 
   /** Acts on new revocations. It must run before a later commit reaches any session. */
   void catchUp() {
-    keptOut.forgetWhatIsIn(feed.ledger());
     if (feed.ledger().revoked().size() == seen) {
       return;
     }

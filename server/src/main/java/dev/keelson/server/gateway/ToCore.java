@@ -41,8 +41,6 @@ public sealed interface ToCore {
 
   record DescribeRights(long call) implements ToCore {}
 
-  record KeepOut(long call, Request.Admin.KeepOut request) implements ToCore {}
-
   /** Answered {@link PeerMessage.CommitResult}. */
   record AskCut(long call) implements ToCore {}
 

@@ -1,7 +1,6 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
-import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.shard.LocalReplicas;
@@ -89,8 +88,6 @@ public sealed interface ToGateway {
 
   /** A database that this rehearsal came from has revoked these names. */
   record RevokedByOriginal(Reply.RevokedNames answer) implements ToGateway {}
-
-  record KeepOut(Request.Admin.KeepOut request) implements ToGateway {}
 
   /** News of the bulk lanes to and from that node. */
   record InTransit(int node, Transit transit) implements ToGateway {}

@@ -11,11 +11,14 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Eras;
+import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +114,22 @@ final class TakeOverSteps {
       return "does not hold that part of the log";
     }
     // All of the site, so that every majority of the voters meets that of any other take-over.
-    raft.takeOver(request.index(), state.site().stream().map(Admin.Address::node).toList());
+    raft.takeOver(
+        request.index(),
+        state.site().stream().map(Admin.Address::node).toList(),
+        MissedWithdrawals.entryFor(request, ledgerAt(request.index())));
     return null;
+  }
+
+  private Ledger ledgerAt(long index) {
+    return feed.ledgerAfter(
+        LongStream.rangeClosed(raft.appliedIndex() + 1, index)
+            .mapToObj(raft::entry)
+            .flatMap(
+                entry ->
+                    entry.body() instanceof LogEntry.Data(byte[] bytes)
+                        ? Stream.of(bytes)
+                        : Stream.empty()));
   }
 
   private MirrorState describe(Ledger whole) {

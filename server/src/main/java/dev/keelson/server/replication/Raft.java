@@ -507,17 +507,31 @@ public final class Raft {
    * which it was ordered. The operator may have given it up, so this node must halt no other.
    */
   public boolean hasLapsedTakeOver() {
+    long index = log.lastIndex();
+    if (index > log.baseIndex() && log.entry(index).body() instanceof LogEntry.Data) {
+      index--;
+    }
     return era() > 0
         && context.now() >= orderEndMicros
-        && log.entry(log.lastIndex()).body() instanceof LogEntry.Voters last
+        && log.entry(index).body() instanceof LogEntry.Voters last
         && last.changes() == Eras.firstVoterChange(era());
   }
 
-  /** In the term that a majority has promised, ends the log at an index and names new voters. */
-  public void takeOver(long index, List<Integer> voters) {
+  /**
+   * In the term that a majority has promised, ends the log at an index and names new voters.
+   *
+   * @param data an entry that is to be committed before the new site decides anything
+   */
+  public void takeOver(long index, List<Integer> voters, byte @Nullable [] data) {
     check(index >= commitIndex, "a take-over keeps all that this node has applied");
-    var change = new LogEntry.Voters(voters, Eras.firstVoterChange(Eras.of(log.term())));
-    log.write(index + 1, List.of(new LogEntry(log.term(), change)));
+    var change =
+        new LogEntry(
+            log.term(), new LogEntry.Voters(voters, Eras.firstVoterChange(Eras.of(log.term()))));
+    log.write(
+        index + 1,
+        data == null
+            ? List.of(change)
+            : List.of(change, new LogEntry(log.term(), new LogEntry.Data(data))));
     vouch();
     dropRole();
   }

@@ -103,7 +103,6 @@ class CutOffStatusTest {
             new Admin.DescribeOwn(),
             new Admin.DescribeRights(),
             new Admin.DescribeMirror(),
-            new Admin.KeepOut(List.of("ann"), List.of()),
             new Admin.Suspend(Cluster.IDENTITY, 7, 1),
             new Admin.Resume(7),
             new Admin.Retire(Cluster.IDENTITY, 7, Long.MAX_VALUE, 0))) {

@@ -64,8 +64,7 @@ public final class TakeOverCommand extends Subcommand {
         case TakeOverPlan.AlreadyMain _ -> out().println("These nodes are the main site already.");
         case TakeOverPlan.Possible plan -> {
           if (acceptsLoss) {
-            notes.announce(
-                plan.nodes().getFirst().database(), run.addressesOf(plan.nodes()), admin);
+            notes.announce(plan.nodes().getFirst().database(), run);
           }
           carryOut(run, plan);
           cluster = connection.clientOptionsFor(run.addressesOf(plan.nodes()));

@@ -6,8 +6,8 @@ import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.TakeOverNumbers;
 import dev.keelson.cli.deploy.WithdrawalNotes;
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.TakeOverRun;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.TakeOver;
@@ -27,11 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 record TakeOverNotes(ClusterFolder given, @Nullable Path credentials, PrintWriter out) {
   /** Comes before the take-over, so that those clients get no session right after it. */
-  void announce(long database, List<String> nodes, AdminClient admin) throws IOException {
+  void announce(long database, TakeOverRun run) throws IOException {
     List<ClusterFolder> folders = WithdrawalNotes.foldersOf(List.of(database), given, credentials);
     List<String> names =
         revokedIn(folders).stream().filter(name -> !ClusterFolder.isNodeName(name)).toList();
-    var withdrawals = LostWithdrawals.notedIn(folders);
     if (credentials != null) {
       var own = Credentials.load(credentials).certificate();
       if (names.contains(Credentials.subjectOf(own).name())
@@ -40,16 +39,7 @@ record TakeOverNotes(ClusterFolder given, @Nullable Path credentials, PrintWrite
             "These credentials have been revoked. Use another admin's. Nothing was done.");
       }
     }
-    for (String node : names.isEmpty() && withdrawals.isEmpty() ? List.<String>of() : nodes) {
-      try {
-        admin.keepOut(node, names, withdrawals);
-      } catch (KeelsonException e) {
-        // Every workstation waits for the take-over, and a node before version 0.8 cannot do this.
-        out.printf(
-            "Until this command ends, %s may let in clients that were shut out last.%n",
-            Printable.printable(node));
-      }
-    }
+    run.keepOut(names, LostWithdrawals.notedIn(folders));
   }
 
   void repeat(AdminClient admin) throws IOException {
@@ -69,7 +59,9 @@ record TakeOverNotes(ClusterFolder given, @Nullable Path credentials, PrintWrite
     for (String name : names) {
       if (!ClusterFolder.isNodeName(name)) {
         admin.revoke(name);
-        out.printf("Revoked %s again.%n", Printable.printable(name));
+        out.printf(
+            "Revoked %s again. It may have got in since the take-over.%n",
+            Printable.printable(name));
       } else if (ClusterFolder.nodeNumbers(Stream.of(name)).allMatch(database.nodes()::contains)) {
         out.printf("%s was revoked. Revoke it again once the site can do without it.%n", name);
       }
