@@ -25,7 +25,6 @@ These were judged by reasoning.
 **Cost.** At most one more write for each reverted commit. A lock or a claim on that object stops the revert, and a later change of it stops the revert's undo, as for any other object of the script.
 A follower sees an object written with the same bytes, or deleted twice. `History.changes` lists the first and not the second.
 
-**Left as it is.** An independent model tester noted that roots and entries get no trace. If one revert takes back a removal and a put of a key, and a second the put before those, the first can still be undone, and the key stays absent.
-That undo puts back all that its revert changed, and the key is as the second revert was asked to leave it. The two commits then count as in force, though their value is not there, so taking them back again is refused. This was judged by reasoning.
+**What it missed.** Roots, entries and all but one object get no trace. That was judged harmless, [and was not](cancelled-changes-returned-on-another-value.md).
 
 **Tests.** `RevertTest.aRevertedCommitWhoseValueStayedCannotBeUndone`, `norCanARevertedDeletionOfWhatTheAuthorHadCreated` and `theTraceOfARevertIsNoConflictForAnother`, and `PreviousReleaseUndoTest`. `RevertModelTest` now has work without a sum, which it lacked, and so missed this.

@@ -179,7 +179,8 @@ public interface History {
    * <p>A commit is taken back only once, by an undo or a revert, unless that has been undone in
    * turn. A later change of one of its objects, roots or entries is in the way until it is undone,
    * even if others restored the same value. Where the present values cannot show either, the log is
-   * read from the commit on.
+   * read from the commit on. Where the changes of a revert's commits cancel out, its undo is
+   * refused while an earlier change of the same object, root or entry has been taken back since.
    *
    * <p>A program without {@code keelson-objects} cannot undo an addition to a sum.
    *

@@ -243,6 +243,7 @@ public final class Revert {
       Set<Long> tidied = new HashSet<>(references.absentOfCreated(tx, newestFirst));
       for (Step step : newestFirst) {
         links.check(step.commit(), step.undo().linksAsLeft(), then, tidied::contains);
+        step.cancelled().check(tx, steps.keySet());
       }
       SumNotes notes = new SumNotes(tx);
       newestFirst.forEach(

@@ -6,6 +6,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.SealFormat;
+import dev.keelson.client.internal.undo.CancelledChanges;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.undo.UndoLog;
 import dev.keelson.client.internal.view.BaseView;
@@ -38,10 +39,16 @@ final class RevertReader {
    * @param created the objects that it created
    * @param unlinked the objects to which it removed a reference, a root or an entry
    */
-  record Step(long commit, Undo undo, List<Long> created, Set<Long> unlinked) {}
+  record Step(
+      long commit, Undo undo, List<Long> created, Set<Long> unlinked, CancelledChanges cancelled) {}
 
   /** One commit, with its values whole. */
-  private record Read(long commit, Undoes.Kind kind, List<Change> changes, Bookkeeping books) {}
+  private record Read(
+      long commit,
+      Undoes.Kind kind,
+      List<Change> changes,
+      Bookkeeping books,
+      CancelledChanges cancelled) {}
 
   /** The commits that are being read together hold as much as one may by itself. */
   private static final class NoRoom extends RuntimeException {
@@ -127,7 +134,8 @@ final class RevertReader {
         commit,
         UndoLog.claimedKind(record),
         ChangeList.inOrder(changes),
-        ClientHistory.bookkeepingAt(reads, commit));
+        ClientHistory.bookkeepingAt(reads, commit),
+        new CancelledChanges(reads, ClientHistory.evidence(reads), commit, record));
   }
 
   private void add(Read read) {
@@ -157,6 +165,6 @@ final class RevertReader {
     }
     Undo undo = UndoPlan.ofPlainCommit(commit, read.kind, changes, read.books);
     undo.forEachLink((earlier, later) -> unlinked.add(earlier));
-    steps.put(commit, new Step(commit, undo, created, unlinked));
+    steps.put(commit, new Step(commit, undo, created, unlinked, read.cancelled));
   }
 }

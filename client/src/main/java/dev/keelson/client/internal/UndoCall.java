@@ -15,6 +15,7 @@ import dev.keelson.client.internal.UndoParts.Part;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.txn.ClientClaims;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.undo.CancelledChanges;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.undo.UndoLog;
 import dev.keelson.client.internal.undo.UndoMessages;
@@ -183,7 +184,12 @@ final class UndoCall {
     if (earlierBytes > reads.cache().budget.changesBytes) {
       changes = fetch(ids, Limits.TRANSACTION_BYTES);
     }
-    return update(bodyFor(changes, id -> false));
+    return update(cancelledChangesCheck().andThen(bodyFor(changes, id -> false)));
+  }
+
+  private Consumer<Tx> cancelledChangesCheck() {
+    var cancelled = new CancelledChanges(reads, ClientHistory.evidence(reads), commit, record);
+    return tx -> cancelled.check(tx, List.of());
   }
 
   /** Keeps nothing if the earlier values exceed the room, but still finds out whether they fit. */
@@ -230,6 +236,7 @@ final class UndoCall {
                 later);
       }
       checkUnclaimed(plan);
+      rehearse(plan, cancelledChangesCheck());
       rehearse(plan, bodyFor(plan.structures(), gone::contains));
       Undo links = plan.links();
       for (Part part : parts) {

@@ -50,6 +50,11 @@ public final class InForce {
     return reversals.get(commit) instanceof Reversal one ? one.undoes : Undoes.NOTHING;
   }
 
+  /** The commit itself if it is in force, and otherwise the one that took it back. */
+  long reversalOf(long commit) {
+    return contains(commit) ? commit : lastFlips.getOrDefault(commit, commit);
+  }
+
   public boolean wasEverUndone(long commit) {
     return lastFlips.containsKey(commit);
   }

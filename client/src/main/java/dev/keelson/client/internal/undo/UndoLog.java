@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds out from the log which commits are {@link InForce}. A commit's record says what it takes
@@ -221,14 +222,31 @@ public final class UndoLog {
     }
   }
 
+  /** Whether a commit that has been read says that it is an undo, a part or a revert. */
+  boolean claimsToTakeBack(long commit) {
+    return statements.containsKey(commit);
+  }
+
+  /** The commits that one says it takes back, unless it is a part. */
+  LongStream wholeCommitsNamedBy(long commit, CommitRecord record) {
+    Undoes undoes = statementOf(commit, record).undoes;
+    return isWellFormed(commit, undoes)
+            && (undoes.kind() == Kind.UNDO || undoes.kind() == Kind.REVERT)
+        ? Arrays.stream(undoes.commits())
+        : LongStream.empty();
+  }
+
+  private Statement statementOf(long commit, CommitRecord record) {
+    return record.undoes() == null
+            && UndoMessages.revertIn(record.message()) instanceof UndoMessages.Span span
+            && span.first() > 0
+            && span.last() < commit
+        ? new Statement(Undoes.of(Kind.REVERT, commitsIn(span)), true)
+        : new Statement(undoesIn(record), false);
+  }
+
   private void note(long commit, CommitRecord record) {
-    Statement statement =
-        record.undoes() == null
-                && UndoMessages.revertIn(record.message()) instanceof UndoMessages.Span span
-                && span.first() > 0
-                && span.last() < commit
-            ? new Statement(Undoes.of(Kind.REVERT, commitsIn(span)), true)
-            : new Statement(undoesIn(record), false);
+    Statement statement = statementOf(commit, record);
     if (isWellFormed(commit, statement.undoes) && statements.put(commit, statement) == null) {
       for (long other : statement.undoes.commits()) {
         namedBy.computeIfAbsent(other, unused -> new ArrayList<>()).add(commit);
