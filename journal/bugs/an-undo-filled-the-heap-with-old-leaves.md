@@ -8,6 +8,6 @@
 
 **Fix.** One fetch reads ahead by at most half of that bound, and only while a call for one leaf then brings more than a shared call would.
 
-**What remains.** An undo of over 45 leaves makes a call for each later version of the busiest. Before the fix, one of 200 leaves behind 3,000 commits of 20 keys each took 50 s at a round trip of 100 ms, where 0.7.0 took 2 s. To mend that, a node would have to give several versions of many objects in one answer, which is a new request.
+**What remained.** An undo of over 45 leaves then made [a call for each later version of the busiest](an-undo-of-a-busy-index-was-slow-from-afar.md).
 
-**Tests.** `SmallHeapTest`, `anUndoKeepsFewVersionsOfItsLeaves`. `LinkUndoTest.norDoWritesOfOtherKeysInManyLeaves` is expected to fail.
+**Tests.** `SmallHeapTest`, `anUndoKeepsFewVersionsOfItsLeaves`.

@@ -28,7 +28,7 @@ On a real node, once each: the undo of 100,000 entries, among which 300 commits 
 An undo that used to work after an entry was put back by hand is refused until those writes are undone.
 
 An independent model tester found the worst case: many leaves that are all busy. An undo of one key in each of 200 leaves, behind 3,000 commits of 20 other keys each, took 50 s at a round trip of 100 ms, where 0.7.0 takes 2 s.
-Each version of those leaves has to be read. Taking their numbers from the log would let 512 share a call, which was not built.
+Each version of those leaves has to be read. Their numbers now [come from the log](an-undo-of-a-busy-index-was-slow-from-afar.md), so that thousands share a call.
 
 **What nobody can know.** Adding a member that is in the set, or setting a root to its present target, writes nothing. So it is in no undo's way.
 

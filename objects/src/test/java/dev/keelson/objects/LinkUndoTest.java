@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Later work on a root or an entry is in an undo's way, even if it ends on the commit's value. */
 class LinkUndoTest {
@@ -128,9 +127,6 @@ class LinkUndoTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One call brings one version of many leaves, or many versions of one",
-      withExceptions = AssertionError.class)
   void norDoWritesOfOtherKeysInManyLeaves() {
     put(1, 5000);
     int[] keys = IntStream.range(0, 50).map(n -> 100 * n + 10).toArray();
@@ -144,6 +140,30 @@ class LinkUndoTest {
     db.history().undo(mistake);
 
     assertThat(db.raw().stats().requests() - before).isLessThan(100);
+  }
+
+  @Test
+  void workOnItsKeyIsFoundAmongWritesThatSplitAllItsLeaves() {
+    Random random = new Random(1);
+    db.write(tx -> IntStream.range(0, 3000).forEach(n -> index.put(tx, 100 * n, one)));
+    int[] keys = IntStream.range(0, 60).map(n -> 5000 * n).toArray();
+    long mistake = db.write(tx -> IntStream.of(keys).forEach(key -> index.remove(tx, key)));
+    List<Long> later = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      int[] others = random.ints(40, 0, 300_000).filter(key -> key % 100 != 0).toArray();
+      db.write(tx -> IntStream.of(others).forEach(key -> index.put(tx, key, other)));
+      if (i == 150) {
+        later.add(put(keys[7], keys[7]));
+        later.add(remove(keys[7], keys[7]));
+      }
+    }
+    long before = db.raw().stats().requests();
+
+    assertRefused(mistake, "key " + keys[7]);
+
+    assertThat(db.raw().stats().requests() - before).isLessThan(100);
+    later.reversed().forEach(db.history()::undo);
+    db.history().undo(mistake);
   }
 
   /** Single keys are few, so that they are often set again. Runs split and join the leaves. */

@@ -58,8 +58,8 @@ final class LinkWalk {
   private final Deque<Search> due = new ArrayDeque<>();
   private final Set<Long> holders = new HashSet<>();
 
-  private LinkWalk(PastReads reads, Visitor visitor) {
-    nodes = new PastNodes(reads);
+  private LinkWalk(PastNodes nodes, Visitor visitor) {
+    this.nodes = nodes;
     this.visitor = visitor;
   }
 
@@ -82,7 +82,8 @@ final class LinkWalk {
                 .put(name, start);
           }
         });
-    LinkWalk walk = new LinkWalk(reads, visitor);
+    long first = starts.values().stream().mapToLong(start -> start).min().orElse(present);
+    LinkWalk walk = new LinkWalk(new PastNodes(reads, first), visitor);
     byTop.forEach(
         (top, keys) ->
             walk.due.push(
@@ -93,7 +94,7 @@ final class LinkWalk {
   }
 
   private void finish() {
-    for (int round = 0; !due.isEmpty(); round++) {
+    while (!due.isEmpty()) {
       List<Search> waiting = new ArrayList<>();
       while (waiting.size() < NODES_AT_ONCE && due.poll() instanceof Search search) {
         Found found = nodes.find(search.at);
@@ -105,8 +106,9 @@ final class LinkWalk {
           descend(search, found.node());
         }
       }
-      // A call for each node pays once the shared calls have been as many.
-      nodes.fetch(waiting.stream().map(Search::at).toList(), round > waiting.size());
+      if (!waiting.isEmpty()) {
+        nodes.fetch(waiting.stream().map(Search::at).toList());
+      }
       waiting.forEach(due::push);
     }
   }
