@@ -23,7 +23,7 @@ These were judged by reasoning. Only the chosen ones were built.
 | Direct targets, or all that a commit flips? | All: that is more to forge and to check | Direct targets. The reader follows them back |
 | Undos by 0.7.0, and a cluster that is not upgraded | Refusing to undo until the upgrade is finished | Only a record without `Undoes` has its message read, and the same check applies. A revert that leaves commits out cannot be told by its message, so it sets `needsUndoes`, which an older cluster refuses |
 | Two undos at once | A rule in the sequencer | Each writes the root of the sum, and reads the log after reading that root. So one conflicts, and then finds the other |
-| 0.7.0's `undo` after ours | Writing no notes: it would take the addition out again | The notes are still written, and a full list stays full. This release reads them only as a last check, where a group cannot see a revert's message or the history has dropped the log of an undo in parts |
+| 0.7.0's `undo` after ours | Writing no notes: it would take the addition out again | The notes are still written, and a full list stays full. This release skips the log where they show no undo. Otherwise it reads them only as a last check, where a group cannot see a revert's message or the history has dropped the log of an undo in parts |
 
 **A revert by field** cannot be checked byte for byte. It may leave an object otherwise if it or a colleague wrote that, and the next revert goes through such an object again.
 That works because a revert computes what each field would hold if only the writes that stand had been made. So damage that calls itself a revert is reverted too.
@@ -40,7 +40,7 @@ The same goes for one whose object is still referred to. Keeping only that objec
 ## What it costs
 
 - Each commit's record is a byte longer, and a revert's lists its commits.
-- An undo reads the log from its commit on, 4,096 commits a call, if one of its objects or the root of its sum has been written since, or if it changed no ordinary object. Otherwise it reads none.
+- An undo reads the log from its commit on, 4,096 commits a call, if one of its objects has been written since, if [its sum's notes cannot tell](../bugs/an-undo-of-an-addition-read-the-whole-log.md), or if it changed neither an ordinary object nor a sum. Otherwise it reads none.
 - A revert reads the log of its span twice, every later version of its objects, and, if it deletes anything, each object that has been written since the span began.
 - An undo that names a commit which has left the history cannot be checked. If it wrote the same things as a commit that is asked about, the answer is `SnapshotTooOldException`.
 - An undo believes objects that are unwritten since its commit. So a revert [writes one of them again](../bugs/an-undo-took-back-a-reverted-commit.md) if their values all stay.

@@ -62,6 +62,23 @@ class SumUndoTest {
     assertThat(db.<Long>read(grams::get)).isEqualTo(5);
   }
 
+  @Test
+  void anUndoOfAnotherAdditionCostsNoReadOfTheLog() {
+    long first = db.write(tx -> grams.add(tx, 5));
+    long second = db.write(tx -> grams.add(tx, 7));
+    db.history().undo(second);
+    try (Keelson other = Keelson.of(DATABASE.connect())) {
+      for (int i = 0; i < 20; i++) {
+        other.write(tx -> IntStream.range(0, 5000).forEach(n -> tx.raw().create(new byte[1])));
+      }
+    }
+    try (Keelson fresh = Keelson.of(DATABASE.connect())) {
+      fresh.history().undo(first);
+      assertThat(fresh.raw().stats().bytesReceived()).isLessThan(10_000);
+    }
+    assertThat(db.<Long>read(grams::get)).isZero();
+  }
+
   private static boolean undoes(Keelson client, long commit) {
     try {
       return client.history().undo(commit) > 0;

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.undo;
 
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredSums;
+import dev.keelson.client.internal.index.SumObject;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +11,10 @@ import java.util.TreeSet;
 
 /**
  * Writes the root of each sum that a transaction takes an addition out of. So two undos of one
- * addition conflict, and a root that is unchanged shows that there has been none.
+ * addition conflict.
  *
- * <p>The root lists the newest undone commits, since clients of 0.7.0 go by that list, and would
- * otherwise take an addition out again. They search the log only if it is full, so it stays full.
+ * <p>The root lists the newest undone commits, which spares most undos the log. Clients of 0.7.0 go
+ * by that list alone unless it is full, so it stays full.
  */
 public final class SumNotes {
   private static final int MOST = 1000;
@@ -23,6 +24,18 @@ public final class SumNotes {
 
   public SumNotes(Tx tx) {
     this.tx = tx;
+  }
+
+  /**
+   * Whether a sum's notes show that a commit has not been taken back. They tell of every undo but
+   * the oldest. An undo's own commit may also have been taken back again, so they cannot tell of
+   * that.
+   */
+  static boolean showNoUndoOf(long commit, SumChange change, SumObject now) {
+    List<Long> notes = now.undone();
+    return change.notesBefore().equals(change.notesAfter())
+        && !notes.contains(commit)
+        && (notes.size() < MOST || commit > notes.getFirst());
   }
 
   /** Notes the undo of a commit. If that was an undo itself, its own notes are reversed. */

@@ -95,6 +95,8 @@ public final class Undo {
   /** An undo by release 0.3.0 may have changed the range of a node that it did not write. */
   private final boolean wasUndo;
 
+  private final boolean takesBack;
+
   /** Those that it wrote only to {@linkplain #leaveTrace leave a trace}, if it took others back. */
   private final List<History.Change> traces;
 
@@ -112,6 +114,7 @@ public final class Undo {
   public Undo(long commit, Kind kind, List<History.Change> changes) {
     this.commit = commit;
     wasUndo = kind == Kind.UNDO || kind == Kind.PART || kind == Kind.LAST_PART;
+    takesBack = wasUndo || kind == Kind.REVERT;
     List<History.Change> nodes = new ArrayList<>();
     List<History.Change> sums = new ArrayList<>();
     List<History.Change> ofTables = new ArrayList<>();
@@ -350,11 +353,18 @@ public final class Undo {
     tx.describeUndo(Undoes.of(Kind.UNDO, commit), UndoMessages.ofUndo(commit), true);
   }
 
-  /** Whether something is unwritten since the commit that any undo or revert would have written. */
+  /** Whether a trace is missing that any undo or revert would have left. */
   private boolean showsNoUndo(Tx tx) {
     return additions.isEmpty()
         ? objects.stream().anyMatch(Undo::isChange)
-        : additions.stream().allMatch(sum -> tx.storedVersion(sum.id) <= commit);
+        : additions.stream().allMatch(sum -> showsNoUndo(tx, sum));
+  }
+
+  private boolean showsNoUndo(Tx tx, SumChange sum) {
+    return tx.storedVersion(sum.id) <= commit
+        || (!takesBack
+            && IndexNodes.isOfSum(tx.get(sum.id))
+            && SumNotes.showNoUndoOf(commit, sum, new StoredSums(tx).load(sum.id)));
   }
 
   /**
