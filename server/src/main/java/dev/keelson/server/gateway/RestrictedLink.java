@@ -148,7 +148,7 @@ final class RestrictedLink implements ClientLink {
   }
 
   private static boolean isOfLog(Version version) {
-    return Ids.shard(version.id()) == CommitLog.SHARD;
+    return CommitLog.shardOf(version.id()) == CommitLog.SHARD;
   }
 
   /** The commit keeps its place and its time, so that the log has no gaps. */

@@ -88,7 +88,7 @@ public final class CommitLog {
   }
 
   /** The shard of an object's id, or of a record's. */
-  static int shardOf(long id) {
+  public static int shardOf(long id) {
     return Math.min(Ids.shard(id), SHARD);
   }
 
