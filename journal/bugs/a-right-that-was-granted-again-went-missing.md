@@ -27,7 +27,7 @@ Each of these guards against a leak that the first design on paper had:
 | Make a commit for each withdrawal | `promote` would then find commits that the backup lacks, and a standby would be unfit |
 | Note the time of day | Clocks decide nothing that is correct |
 
-**The price.** Two fields in the areas. A backup of a database with such a grant has format 6, which 0.7.0 cannot read. Grants have no serials before `upgrade finish`, and notes then apply as before.
+**The price.** Two fields in the areas. A backup of a database with such a grant has format 6, which 0.7.0 cannot read. Grants have no serials before `upgrade finish`, which [at first stayed so](a-grant-from-before-the-upgrade-went-missing.md).
 
 **What is left.** If the standby missed the second grant and the original is lost, nobody who is asked knows of it. The right stays away, which is the safe side. So it does if the withdrawal came while the restore was loading.
 

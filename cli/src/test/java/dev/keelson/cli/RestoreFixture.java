@@ -12,6 +12,9 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
@@ -102,6 +105,24 @@ abstract class RestoreFixture {
 
   Cluster successor(Cluster earlier, List<String> addresses) throws IOException {
     return start(addresses, "--authority-from=" + earlier.folder.path());
+  }
+
+  /** One node whose upgrade from this version is unfinished. */
+  Cluster startAt(FormatVersion version, String... options) throws IOException {
+    ClusterFolder folder = new ClusterFolder(scratch.resolve("cluster-" + opened.size()));
+    Cluster cluster = new Cluster(folder, addresses(1), new ArrayList<>());
+    keelson("init", "--folder", folder.path(), List.of(options), cluster.addresses).succeeds();
+    opened.add(cluster::stop);
+    int node = folder.nodes().getFirst();
+    Node.found(
+        folder.config(node),
+        List.of(new Topology.Node(node, cluster.addresses.getFirst(), "", false)),
+        1,
+        1,
+        new Command.Upgrade(version.folderFormat()));
+    cluster.nodes.add(Node.start(folder.config(node), Tuning.forHeap(256 << 20)));
+    keelson("status", "--wait", cluster.at()).succeeds();
+    return cluster;
   }
 
   Cluster start(List<String> addresses, String... options) throws IOException {

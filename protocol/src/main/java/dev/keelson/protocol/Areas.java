@@ -34,7 +34,8 @@ public record Areas(List<Area> all) {
    * A group's right.
    *
    * @param serial says when a live database last raised it: above the area's earlier serials, and
-   *     above the newest commit, so it rises through restores and take-overs too. 0 if unknown
+   *     above the newest commit, so it rises through restores and take-overs too. 0 if unknown,
+   *     until an upgrade or a restore {@linkplain Areas#numberedAt numbers} it
    */
   public record Grant(
       String group, Right right, @Since(value = FormatVersion.V0_8, droppable = true) long serial) {
@@ -77,6 +78,14 @@ public record Areas(List<Area> all) {
     /** No grant so far has a higher serial, and all later ones do. */
     public long serialAt(long newestCommit) {
       return Math.max(lastSerial, newestCommit);
+    }
+
+    private Area numberedAt(long commit) {
+      List<Grant> numbered =
+          grants.stream()
+              .map(one -> one.serial == 0 ? new Grant(one.group, one.right, commit) : one)
+              .toList();
+      return new Area(name, opened, numbered, serialAt(commit));
     }
 
     public List<Integer> shards() {
@@ -135,6 +144,14 @@ public record Areas(List<Area> all) {
     return all.stream().filter(area -> area.name.equals(name)).findFirst();
   }
 
+  /**
+   * These areas, as known to stand at a commit. Grants without a serial get one, which outdates the
+   * withdrawals that were noted before that commit.
+   */
+  public Areas numberedAt(long commit) {
+    return new Areas(all.stream().map(area -> area.numberedAt(commit)).toList());
+  }
+
   /** Whether a group has more than this withdrawal leaves it. */
   public boolean lack(Withdrawal withdrawal) {
     return named(withdrawal.area)
@@ -157,7 +174,8 @@ public record Areas(List<Area> all) {
   }
 
   /**
-   * What gives a rehearsal back the rights of its backup that its original has granted anew since.
+   * What gives a rehearsal back the rights of its backup that its original has granted anew since,
+   * or has without a serial to say when.
    */
   public List<Request.Admin.Grant> grantsAgain(Areas ofBackup, Areas ofOriginal) {
     List<Request.Admin.Grant> found = new ArrayList<>();
@@ -167,8 +185,10 @@ public record Areas(List<Area> all) {
         for (Grant old : backedUp.grants) {
           Grant anew = there.ownGrantOf(old.group);
           Right right = Collections.min(List.of(old.right, anew.right));
-          if (anew.serial > backedUp.lastSerial && right.compareTo(own.ownRightOf(old.group)) > 0) {
-            found.add(new Request.Admin.Grant(own.name, new Grant(old.group, right, anew.serial)));
+          boolean mayBeLater = anew.serial == 0 || anew.serial > backedUp.lastSerial;
+          if (mayBeLater && right.compareTo(own.ownRightOf(old.group)) > 0) {
+            long serial = Math.max(old.serial, anew.serial);
+            found.add(new Request.Admin.Grant(own.name, new Grant(old.group, right, serial)));
           }
         }
       }

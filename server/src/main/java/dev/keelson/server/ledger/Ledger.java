@@ -759,6 +759,10 @@ public final class Ledger {
           claims.assignGroups(clients.groupsByName());
           endWhatRightsForbid();
           restoredAreas = notesRestoredAreas() ? areas : Areas.NONE;
+          if (!isRehearsal()) { // Its original's withdrawals must still reach a rehearsal.
+            areas = areas.numberedAt(commitNumber + 1);
+            rights.clear();
+          }
         }
         rehearsalChangedBaselines |= notesBaselineChanges() && !history.hasJustRestoredBaselines();
       }

@@ -10,6 +10,9 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
@@ -21,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,13 @@ final class Rehearsals {
 
   private Rehearsals() {}
 
+  private interface Action {
+    /** The nodes are those that have just answered. */
+    void run(AdminClient rehearsal, List<String> nodes);
+  }
+
   /** What is passed on, and the words for it. */
-  private record Deed(Consumer<AdminClient> action, String order, String done, String failure) {}
+  private record Deed(Action action, String order, String done, String failure) {}
 
   static void revoke(
       String name,
@@ -44,8 +51,8 @@ final class Rehearsals {
       ClusterFolder given,
       PrintWriter out)
       throws IOException {
-    Consumer<AdminClient> action =
-        rehearsal -> {
+    Action action =
+        (rehearsal, _) -> {
           if (ClusterFolder.nodeNumbers(Stream.of(name))
               .anyMatch(rehearsal.describe().nodes()::contains)) {
             throw new IllegalArgumentException("one of its own nodes has that name");
@@ -64,8 +71,8 @@ final class Rehearsals {
       ClusterFolder given,
       PrintWriter out)
       throws IOException {
-    Consumer<AdminClient> action =
-        rehearsal -> {
+    Action action =
+        (rehearsal, _) -> {
           if (rehearsal.describe().scope().areas().lack(withdrawal)) {
             rehearsal.grant(withdrawal.area(), withdrawal.left());
           }
@@ -80,7 +87,10 @@ final class Rehearsals {
         out);
   }
 
-  /** Undoes a {@link #withdraw}, up to the right that each rehearsal's backup had. */
+  /**
+   * Undoes a {@link #withdraw}, up to the right that each rehearsal's backup had. One that does not
+   * know that, since its upgrade is unfinished, gets the right as it is now.
+   */
   static void grantAgain(
       Areas.Withdrawal change,
       Areas ofOriginal,
@@ -89,14 +99,17 @@ final class Rehearsals {
       ClusterFolder given,
       PrintWriter out)
       throws IOException {
-    Consumer<AdminClient> action =
-        rehearsal -> {
-          Reply.Described database = rehearsal.describe();
-          Areas ofBackup = rehearsal.rightsAtAny(database.gateways()).restored();
-          database.scope().areas().grantsAgain(ofBackup, ofOriginal).stream()
-              .filter(one -> one.area().equals(change.area()))
-              .filter(one -> one.grant().group().equals(change.left().group()))
-              .forEach(one -> rehearsal.grant(one.area(), one.grant()));
+    Action action =
+        (rehearsal, nodes) -> {
+          Areas own = rehearsal.describe().scope().areas();
+          if (knowsItsBackupsRights(rehearsal.status(nodes.getFirst()))) {
+            own.grantsAgain(rehearsal.rightsAtAny(nodes).restored(), ofOriginal).stream()
+                .filter(one -> one.area().equals(change.area()))
+                .filter(one -> one.grant().group().equals(change.left().group()))
+                .forEach(one -> rehearsal.grant(one.area(), one.grant()));
+          } else if (own.named(change.area()).isPresent() && !own.lack(change)) {
+            rehearsal.grant(change.area(), change.left());
+          }
         };
     String failure = "The rehearsal at %s may lack the right. Grant it there with --rehearsal.";
     passOn(
@@ -105,6 +118,11 @@ final class Rehearsals {
         cluster,
         given,
         out);
+  }
+
+  private static boolean knowsItsBackupsRights(NodeStatus rehearsal) {
+    return !ReleaseNumber.parse(rehearsal.releases().clusterVersion())
+        .isBefore(ReleaseNumber.parse(FormatVersion.V0_8.release()));
   }
 
   /** Asks where the folders know of related clusters. It fails if a rehearsal refuses. */
@@ -147,7 +165,7 @@ final class Rehearsals {
               printable(where), deed.order);
           continue;
         }
-        deed.action.accept(rehearsal);
+        deed.action.run(rehearsal, nodes);
         out.printf("%s in the rehearsal at %s too.%n", deed.done, printable(where));
       } catch (KeelsonException | IllegalArgumentException e) {
         failures.add("%s (%s)".formatted(where, e.getMessage()));

@@ -1,0 +1,120 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Areas;
+import dev.keelson.protocol.Areas.Right;
+import dev.keelson.protocol.FormatVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Grants and withdrawals keep their order, though the ledger of 0.7.0 has no serials. */
+class GrantsBeforeAnUpgradeTest extends RestoreFixture {
+  private Cluster live;
+
+  @BeforeEach
+  void shareTheFerry() throws IOException {
+    live = startAt(FormatVersion.V0_7);
+    keelson("area", "create", "ferry", live.at()).succeeds();
+    grant("yard", "write");
+    grant("dock", "write");
+    commit();
+  }
+
+  @Test
+  void upgradeOutdatesTheNoteOfARightThatWasGrantedAgain() throws IOException {
+    grant("yard", "none");
+    grantWithoutTheFolder("yard", Right.WRITE);
+    finishUpgrade(live);
+    Path file = backup(live);
+    grant("dock", "none");
+
+    assertOnlyTheYardWrites(restored(live, file));
+  }
+
+  @Test
+  void soDoesALaterBackupFromBeforeTheUpgrade() throws IOException {
+    grant("yard", "none");
+    grantWithoutTheFolder("yard", Right.WRITE);
+    commit();
+    Path file = backup(live);
+    grant("dock", "none");
+
+    assertOnlyTheYardWrites(restored(live, file));
+  }
+
+  @Test
+  void promotionFollowsAWithdrawalFromBeforeTheUpgrade() throws IOException {
+    Path file = backup(live);
+    grantWithoutTheFolder("dock", Right.NONE);
+    finishUpgrade(live);
+    Cluster target = successor(live, addresses(1));
+
+    keelson("restore", "--promote", file, target.at()).succeeds();
+
+    assertOnlyTheYardWrites(target);
+  }
+
+  @Test
+  void newStandbyGetsARightBack() throws IOException {
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+
+    assertFollowsAllChanges(standby);
+  }
+
+  @Test
+  void standbyThatIsUpgradedLastGetsItBackToo() throws IOException {
+    Cluster standby = startAt(FormatVersion.V0_7, "--authority-from=" + live.folder().path());
+    keelson("restore", backup(live), standby.at()).succeeds();
+    finishUpgrade(live);
+
+    assertFollowsAllChanges(standby);
+  }
+
+  /** It misses the last withdrawal, which only the folder then tells of. */
+  private void assertFollowsAllChanges(Cluster standby) throws IOException {
+    for (String right : new String[] {"none", "write"}) {
+      grant("yard", right);
+      grant("dock", right);
+    }
+    standby.stop();
+    grant("dock", "none");
+    live.stop();
+    restart(standby);
+    keelson("upgrade", "finish", "--rehearsal", standby.at()).succeeds();
+
+    keelson("promote", GONE, standby.at()).succeeds();
+
+    assertOnlyTheYardWrites(standby);
+  }
+
+  private static void assertOnlyTheYardWrites(Cluster cluster) {
+    assertThat(keelson("area", "list", cluster.at()).succeeds())
+        .contains("yard: write")
+        .doesNotContain("dock");
+  }
+
+  private static void finishUpgrade(Cluster cluster) {
+    keelson("upgrade", "finish", cluster.at()).succeeds();
+  }
+
+  private void commit() {
+    connect(live.options()).write(tx -> tx.create(VALUE));
+  }
+
+  private void grant(String group, String right) {
+    keelson("area", "grant", "ferry", group, right, live.at()).succeeds();
+  }
+
+  private void grantWithoutTheFolder(String group, Right right) {
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      admin.grant("ferry", new Areas.Grant(group, right));
+    }
+  }
+}
