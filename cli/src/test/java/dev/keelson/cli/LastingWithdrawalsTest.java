@@ -233,6 +233,38 @@ class LastingWithdrawalsTest extends RestoreFixture {
   }
 
   @Test
+  void promotionTakesFromASiblingWhatItHasLostButNotWhatItNeverHad() throws IOException {
+    Path earlier = Files.move(backup(live), scratch.resolve("earlier"));
+    grant(live, "pier", "write").succeeds();
+    grant(live, "quay", "write").succeeds();
+    Path later = backup(live);
+    Cluster mistake = restored(live, earlier);
+    grantWithoutTheFolder(mistake, "quay", Right.READ);
+    grantWithoutTheFolder(mistake, "quay", Right.NONE);
+    grantWithoutTheFolder(mistake, "yard", Right.READ);
+
+    Cluster target = promotedBeside(later);
+
+    assertThat(rightsIn(target)).endsWith("dock: write, pier: write, yard: read\n");
+  }
+
+  @Test
+  void siblingOfALaterBackupShowsWhatWasWithdrawnBetweenTheTwo() throws IOException {
+    Path earlier = Files.move(backup(live), scratch.resolve("earlier"));
+    grantWithoutTheFolder(live, "yard", Right.NONE);
+    restored(live, backup(live));
+
+    assertThat(rightsIn(promotedBeside(earlier))).contains("dock: write").doesNotContain("yard");
+  }
+
+  /** Retires the sibling that still runs. */
+  private Cluster promotedBeside(Path file) throws IOException {
+    Cluster target = successor(live, addresses(1));
+    keelson("restore", "--promote", GONE, "--abandon-later-commits", file, target.at()).succeeds();
+    return target;
+  }
+
+  @Test
   void takeOverLeavesAGrantThatCameAfterTheNote() throws IOException {
     String address = addresses(1).getFirst();
     keelson("add-mirror", "--no-wait", address, "--folder", live.folder().path(), live.at())
@@ -259,8 +291,12 @@ class LastingWithdrawalsTest extends RestoreFixture {
   }
 
   private static void grantWithoutTheFolder(Cluster cluster, String group) {
+    grantWithoutTheFolder(cluster, group, Right.WRITE);
+  }
+
+  private static void grantWithoutTheFolder(Cluster cluster, String group, Right right) {
     try (AdminClient admin = AdminClient.connect(cluster.options())) {
-      admin.grant("ferry", new Areas.Grant(group, Right.WRITE));
+      admin.grant("ferry", new Areas.Grant(group, right));
     }
   }
 

@@ -159,6 +159,41 @@ public record Areas(List<Area> all) {
         .isPresent();
   }
 
+  /**
+   * What would take away the rights that another database has lost. One that it never had is not
+   * among them, as when it was restored from an earlier backup.
+   *
+   * @param widest that database's, as {@link #widenedBy} keeps them. Where it lacks an area, every
+   *     difference counts
+   */
+  public List<Withdrawal> withdrawalsMadeIn(Areas other, Areas widest) {
+    return withdrawalsDownTo(other).stream()
+        .filter(
+            one ->
+                !(widest.named(one.area).orElse(null) instanceof Area most)
+                    || widest.lack(one)
+                    || lack(new Withdrawal(one.area, one.left, most.lastSerial)))
+        .toList();
+  }
+
+  /**
+   * With each right raised to the later one, if that is higher. An area keeps its last serial, and
+   * so tells which grants came before this record began.
+   */
+  public Areas widenedBy(Areas later) {
+    List<Area> widest = new ArrayList<>();
+    for (Area area : later.all) {
+      Area most = named(area.name).orElse(new Area(area.name, List.of(), List.of()));
+      for (Grant grant : area.grants) {
+        if (grant.right.compareTo(most.ownRightOf(grant.group)) > 0) {
+          most = most.with(new Grant(grant.group, grant.right));
+        }
+      }
+      widest.add(most);
+    }
+    return new Areas(widest);
+  }
+
   /** What would leave no grant above the same one there, in the areas that both have. */
   public List<Withdrawal> withdrawalsDownTo(Areas other) {
     List<Withdrawal> found = new ArrayList<>();

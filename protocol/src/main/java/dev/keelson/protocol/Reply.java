@@ -272,10 +272,11 @@ public sealed interface Reply {
    * The areas in a node's own log.
    *
    * @param restored those that a rehearsal's restore left. None in a live database
+   * @param widest the most that each group has had, since the database's restore or upgrade
    */
   @Tag(231)
   @Since(FormatVersion.V0_8)
-  record OwnRights(Areas areas, Areas restored) implements Reply {}
+  record OwnRights(Areas areas, Areas restored, Areas widest) implements Reply {}
 
   /**
    * Every commit from this one on can be read, and the log holds those after it.

@@ -139,7 +139,7 @@ final class LocalAdmin {
 
   Reply describeRights() {
     Ledger whole = ledgerOfWholeLog();
-    return new Reply.OwnRights(whole.areas(), whole.restoredAreas());
+    return new Reply.OwnRights(whole.areas(), whole.restoredAreas(), whole.widestAreas());
   }
 
   Reply describe() {

@@ -107,7 +107,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal,
       @Since(FormatVersion.V0_7) List<TakeOver> takeOvers,
       @Since(FormatVersion.V0_7) Areas areas,
-      @Since(FormatVersion.V0_8) Areas restoredAreas) {
+      @Since(FormatVersion.V0_8) Areas restoredAreas,
+      @Since(FormatVersion.V0_8) Areas widestAreas) {
 
     public FormatVersion version() {
       return releases.version();
@@ -138,6 +139,7 @@ public final class Ledger {
           List.of(),
           List.of(),
           Areas.NONE,
+          Areas.NONE,
           Areas.NONE);
     }
   }
@@ -159,6 +161,7 @@ public final class Ledger {
   private List<TakeOver> takeOvers;
   private Areas areas;
   private Areas restoredAreas;
+  private Areas widestAreas;
 
   /** By group, worked out from the areas when first asked for. */
   private final Map<String, Rights> rights = new HashMap<>();
@@ -199,6 +202,7 @@ public final class Ledger {
     takeOvers = List.copyOf(image.takeOvers);
     areas = image.areas;
     restoredAreas = image.restoredAreas;
+    widestAreas = image.widestAreas;
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -281,7 +285,8 @@ public final class Ledger {
         droppedByRehearsal(),
         takeOvers,
         areas,
-        restoredAreas);
+        restoredAreas,
+        widestAreas);
   }
 
   private List<String> revokedAndMarks() {
@@ -575,6 +580,11 @@ public final class Ledger {
     return restoredAreas;
   }
 
+  /** The most that each group has had, since the database's restore or its upgrade to 0.8. */
+  public Areas widestAreas() {
+    return widestAreas;
+  }
+
   private boolean notesRestoredAreas() {
     return unpromoted && !restoring && version().includes(FormatVersion.V0_8);
   }
@@ -682,6 +692,9 @@ public final class Ledger {
       case Command.Register register -> clients.register(register);
       case Command.SetAreas set -> {
         areas = set.areas();
+        if (version().includes(FormatVersion.V0_8)) {
+          widestAreas = restoring ? areas : widestAreas.widenedBy(areas);
+        }
         rights.clear();
         endWhatRightsForbid();
       }
@@ -756,13 +769,13 @@ public final class Ledger {
         releases = new Releases(format, releases.oldestClient());
         rights.clear();
         if (!claimsHadGroups && version().includes(FormatVersion.V0_8)) {
+          restoredAreas = notesRestoredAreas() ? areas : Areas.NONE;
+          widestAreas = areas.numberedAt(commitNumber + 1);
+          if (!isRehearsal()) { // Its original's withdrawals must still reach a rehearsal.
+            areas = widestAreas;
+          }
           claims.assignGroups(clients.groupsByName());
           endWhatRightsForbid();
-          restoredAreas = notesRestoredAreas() ? areas : Areas.NONE;
-          if (!isRehearsal()) { // Its original's withdrawals must still reach a rehearsal.
-            areas = areas.numberedAt(commitNumber + 1);
-            rights.clear();
-          }
         }
         rehearsalChangedBaselines |= notesBaselineChanges() && !history.hasJustRestoredBaselines();
       }

@@ -60,7 +60,7 @@ final class LostWithdrawals {
     }
   }
 
-  /** Leaves no group more than it has at this node of the original. */
+  /** Leaves no group a right that it has lost at this node, of the original or of a sibling. */
   static void follow(
       String address,
       AdminClient brief,
@@ -69,16 +69,16 @@ final class LostWithdrawals {
       PrintWriter out) {
     Areas own = target.describe().scope().areas();
     if (own.all().stream().anyMatch(area -> !area.grants().isEmpty())) {
-      Areas there;
+      Reply.OwnRights there;
       try {
-        there = areasAt(address, brief, cluster);
+        there = rightsAt(address, brief, cluster);
       } catch (KeelsonException e) {
         out.printf(
             "The node at %s did not tell its rights. If only it knew that one was taken away, do that again.%n",
             Printable.printable(address));
         return;
       }
-      repeat(own.withdrawalsDownTo(there), target, out);
+      repeat(own.withdrawalsMadeIn(there.areas(), there.widest()), target, out);
     }
   }
 
@@ -144,16 +144,16 @@ final class LostWithdrawals {
   }
 
   /** Before cluster version 0.8, a node tells its areas only in a session. */
-  private static Areas areasAt(String address, AdminClient brief, ClientOptions cluster) {
+  private static Reply.OwnRights rightsAt(String address, AdminClient brief, ClientOptions cluster) {
     try {
-      return brief.rightsAt(address).areas();
+      return brief.rightsAt(address);
     } catch (KeelsonException earlierRelease) {
       ClientOptions options =
           ClientOptions.of(address)
               .withCredentials(cluster.credentials())
               .withTimeout(StatusPoll.PATIENCE);
       try (AdminClient original = AdminClient.connect(options)) {
-        return original.describe().scope().areas();
+        return new Reply.OwnRights(original.describe().scope().areas(), Areas.NONE, Areas.NONE);
       }
     }
   }
