@@ -16,9 +16,10 @@ A renewed grant without a serial is passed on to rehearsals with the backup's se
 |---|---|
 | Give the rehearsal a serial above the original's newest commit | In an idle database the next withdrawal's note would not reach it |
 | Pass no withdrawal on to an old rehearsal | It may be the only one left to know |
+| Number the grants in a take-over by the last commit that it keeps | A withdrawal is noted before it is made, in case the main site is lost meanwhile. Under load the mirrors then have later commits without it, and the right would return |
 
 **The price.** After `upgrade finish`, the backups of every database with an area have format 6. A note no longer applies to a right that has outlived it in a live database before `upgrade finish`, as after a take-over that was not given the folder.
 
 **What is left.** A take-over before `upgrade finish` still repeats an outdated note, and says so. So does the restore of a backup from before then, if no commit came between the note and the backup. The right stays away, which is the safe side.
 
-**Tests.** `GrantsBeforeAnUpgradeTest`. Four of the five failed without the fix, and the other guards against a leak.
+**Tests.** `GrantsBeforeAnUpgradeTest`. Four failed without the fix, one guards against a leak, and that of the take-over is expected to fail.

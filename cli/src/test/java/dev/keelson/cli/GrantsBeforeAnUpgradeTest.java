@@ -8,10 +8,14 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Right;
 import dev.keelson.protocol.FormatVersion;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Grants and withdrawals keep their order, though the ledger of 0.7.0 has no serials. */
 class GrantsBeforeAnUpgradeTest extends RestoreFixture {
@@ -75,6 +79,36 @@ class GrantsBeforeAnUpgradeTest extends RestoreFixture {
     finishUpgrade(live);
 
     assertFollowsAllChanges(standby);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until the upgrade is finished, nothing says that the grant came after the note",
+      withExceptions = RightIsMissing.class)
+  void takeOverBeforeTheUpgradeLeavesALaterGrant() throws IOException {
+    String address = addresses(1).getFirst();
+    keelson("add-mirror", "--no-wait", address, "--folder", live.folder().path(), live.at())
+        .succeeds();
+    try (Node _ = Node.start(live.folder().config(2), Tuning.forHeap(256 << 20));
+        AdminClient admin = AdminClient.connect(live.options().withTimeout(Clusters.PATIENCE))) {
+      assertThat(admin.awaitSecondSite()).isTrue();
+      grant("yard", "none");
+      grantWithoutTheFolder("yard", Right.WRITE);
+      commit();
+      assertThat(admin.awaitSecondSite()).isTrue();
+      live.stop();
+      Cluster second = new Cluster(live.folder(), List.of(address), List.of());
+
+      keelson("take-over", "--accept-loss", second.at()).succeeds();
+
+      if (!keelson("area", "list", second.at()).succeeds().contains("yard: write")) {
+        throw new RightIsMissing();
+      }
+    }
+  }
+
+  static final class RightIsMissing extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /** It misses the last withdrawal, which only the folder then tells of. */

@@ -144,7 +144,8 @@ final class LostWithdrawals {
   }
 
   /** Before cluster version 0.8, a node tells its areas only in a session. */
-  private static Reply.OwnRights rightsAt(String address, AdminClient brief, ClientOptions cluster) {
+  private static Reply.OwnRights rightsAt(
+      String address, AdminClient brief, ClientOptions cluster) {
     try {
       return brief.rightsAt(address);
     } catch (KeelsonException earlierRelease) {
