@@ -19,12 +19,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## Many loaders of one table are refused
 
-**Found by** an independent model tester. Of 232 loaders' calls, over a hundred threw `OverloadedException`. With a table for each, none did.
-
-**Cause.** `IndexSpec.stripes` gives a table's list of members one tree, where a key index gets 131. In a new table all batches write its root and its few branches, so each takes its turn alone.
-
-**Test.** `ManyLoadersTest`, in which about 47 of 64 loaders are refused, and none in its control. Computing takes no time in the simulation, so a round trip of 240 ms stands in for the tester's busy cores.
-With 96 loaders that are near, all committed.
+[Fixed,](loaders-of-one-table-took-turns.md) but for a table that has indexes while it is loaded.
 
 ## `addIndex` writes with the square of the table's size
 

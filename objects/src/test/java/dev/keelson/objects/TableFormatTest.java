@@ -3,18 +3,23 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Admin;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.testkit.TestDatabase;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The formats of a table's definition, and the way from the first to the second. */
 class TableFormatTest {
@@ -67,20 +72,63 @@ class TableFormatTest {
   }
 
   @Test
-  void soIsTheOneThatNamesItsRecords() {
-    assertThat(layout())
-        .isEqualToIgnoringWhitespace(
-            """
-            {"format": 2.1, "records": ["Drawing"], "indexes": [
-              {"kind": "PLAIN", "restricts": false, "state": "READY", "fields": [], "roots": []},
-              {"kind": "PLAIN", "restricts": false, "state": "READY",
-               "fields": [{"path": "number", "order": "VALUE", "type": "TEXT"}], "roots": []}]}
-            """);
+  void soAreTheOnesThatNameTheirRecords() {
+    String layout =
+        """
+        {"format": %s, "records": ["Drawing"], "indexes": [
+          {"kind": "PLAIN", "restricts": false, "state": "READY", "fields": [], "roots": []},
+          {"kind": "PLAIN", "restricts": false, "state": "READY",
+           "fields": [{"path": "number", "order": "VALUE", "type": "TEXT"}], "roots": []}]}
+        """;
+    assertThat(layout()).isEqualToIgnoringWhitespace(layout.formatted("3"));
+    rewriteWithOneList();
+    assertThat(layout()).isEqualToIgnoringWhitespace(layout.formatted("2.1"));
+  }
+
+  /** The members fill several blocks of pages, and several reads of a build. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersAreListedIndexedAndDeletedInOneTreeOrMany(boolean isOld) {
+    if (isOld) {
+      rewriteWithOneList();
+    }
+    List<Ref<Drawing>> all =
+        db.update(
+            tx ->
+                IntStream.range(0, 10_000)
+                    .mapToObj(i -> drawings.create(tx, new Drawing("D-" + i, i)))
+                    .toList());
+    db.addIndex(drawings, SHEET);
+    db.write(tx -> all.subList(2000, 7000).forEach(tx::delete));
+
+    Set<Ref<Drawing>> left = new HashSet<>(all);
+    all.subList(2000, 7000).forEach(left::remove);
+    assertThat(db.<List<Ref<Drawing>>>read(view -> drawings.all(view).toList()))
+        .hasSize(left.size())
+        .allMatch(left::contains);
+    assertThat(db.<Long>read(view -> drawings.range(view, SHEET, null, null).count()))
+        .isEqualTo(left.size());
+    assertThat(stored().findValue("roots")).hasSize(isOld ? 1 : 131);
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  /** Leaves the definition of the empty table as release 0.7.0 would have created it. */
+  private void rewriteWithOneList() {
+    rewrite(db, drawings.id(), fields -> keepOneList(fields.put("format", 2.1)));
+  }
+
+  private static void keepOneList(ObjectNode fields) {
+    for (JsonNode index : fields.path("indexes")) {
+      if (index.has("roots") && index.path("fields").isEmpty()) {
+        JsonNode first = index.path("roots").path(0);
+        ((ObjectNode) index).putArray("roots").add(first);
+      }
+    }
   }
 
   @Test
   void aLaterFormatIsRefused() {
-    rewrite(db, drawings.id(), fields -> fields.put("format", 3));
+    rewrite(db, drawings.id(), fields -> fields.put("format", 4));
     assertThatThrownBy(() -> addOlder("D-1")).hasMessageContaining("needs a later release");
   }
 

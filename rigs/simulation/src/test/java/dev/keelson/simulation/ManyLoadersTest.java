@@ -5,12 +5,18 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.OverloadedException;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Table;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,19 +47,48 @@ final class ManyLoadersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = LoadersRefused.class)
   void loadersOfOneTableAllCommit() {
-    long refused = refusedLoadersOf(1);
+    assertThat(refusedLoadersOf(1)).isZero();
+  }
+
+  /** Each batch has keys in all trees of the index. */
+  @Test
+  @ExpectedToFail(withExceptions = LoadersRefused.class)
+  void loadersOfOneTableWithAnIndexAllCommit() {
+    var byNumber = KeyIndex.of(Part.class, "number", Integer.class);
+    long refused = refusedLoadersOf(1, tx -> tx.createTable(Part.class, byNumber));
 
     if (refused > 0) {
       throw new LoadersRefused(refused);
     }
   }
 
+  @Test
+  void aNewTableKeepsTheOldFormatWhileTheNodeServesAnOldClient() {
+    User founder = scene.connect(scene.leader());
+    assertThat(formatOfNewTable(founder)).isEqualTo(TableFormat.SPREAD);
+
+    scene.cluster.setRelease("ann", ReleaseNumber.parse("0.7"));
+    scene.connect(scene.leader(), options -> options.withName("ann"));
+
+    assertThat(formatOfNewTable(founder)).isEqualTo(TableFormat.TYPED);
+  }
+
+  private static TableFormat formatOfNewTable(User founder) {
+    return founder.call(
+        db -> {
+          long table = Keelson.of(db).update(tx -> tx.createTable(Part.class)).id();
+          return db.read(view -> TableDefinition.read(view, table).format());
+        });
+  }
+
   private long refusedLoadersOf(int tableCount) {
+    return refusedLoadersOf(tableCount, tx -> tx.createTable(Part.class));
+  }
+
+  private long refusedLoadersOf(int tableCount, Function<ObjectTransaction, Table<Part>> creation) {
     User founder = scene.connectAnywhere();
-    Supplier<Table<Part>> newTable =
-        () -> founder.call(db -> Keelson.of(db).update(tx -> tx.createTable(Part.class)));
+    Supplier<Table<Part>> newTable = () -> founder.call(db -> Keelson.of(db).update(creation));
     List<Table<Part>> tables = Stream.generate(newTable).limit(tableCount).toList();
     List<User> loaders = Stream.generate(scene::connectAnywhere).limit(LOADERS).toList();
     loaders.forEach(l -> scene.cluster.moveAway(l.workstation, 240 * MILLIS));

@@ -98,16 +98,21 @@ public final class Lookahead {
         each.rest = KeyRange.NONE;
       }
     }
-    int share = Math.max(1, MOST_LEAVES / level.size());
+    fetch(level);
+    long deepTrees = level.stream().filter(top -> !top.of.tree.load(top.node).isLeaf()).count();
+    int share = (int) Math.max(1, MOST_LEAVES / Math.max(1, deepTrees));
     int most = readsToTheEnd.getAsBoolean() ? share : Math.min(leaves, share);
     leaves = Math.min(leaves * GROWTH, MOST_LEAVES);
-    while (!level.isEmpty()) {
-      long[] nodes = level.stream().mapToLong(Visit::node).toArray();
-      wholeLevels.beforeReading(nodes);
-      if (nodes.length > 1 && view instanceof BaseView base) {
-        base.prefetchSparse(nodes);
-      }
-      level = childrenOf(level, most);
+    for (level = childrenOf(level, most); !level.isEmpty(); level = childrenOf(level, most)) {
+      fetch(level);
+    }
+  }
+
+  private void fetch(List<Visit> level) {
+    long[] nodes = level.stream().mapToLong(Visit::node).toArray();
+    wholeLevels.beforeReading(nodes);
+    if (nodes.length > 1 && view instanceof BaseView base) {
+      base.prefetchSparse(nodes);
     }
   }
 

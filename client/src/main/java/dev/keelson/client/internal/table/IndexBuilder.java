@@ -7,6 +7,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.format.Membership;
+import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -27,10 +28,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,6 +37,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills indexes over many transactions. It sorts the entries of many members, so that a transaction
@@ -122,7 +122,7 @@ public final class IndexBuilder {
         throw e;
       }
       job.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
-      index.trees().forEach(tree -> sweep(job, table, index, tree));
+      sweep(job, table, index);
       job.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
     }
     Predicate<StoredIndex> isForerunner =
@@ -240,7 +240,8 @@ public final class IndexBuilder {
             .index(spec.untyped())
             .filter(untyped -> !spec.needsTypes())
             .map(untyped -> new StoredIndex(spec, untyped.state(), untyped.roots()))
-            .orElseGet(() -> StoredIndex.create(tx, table, spec, State.BUILDING));
+            .orElseGet(
+                () -> StoredIndex.create(tx, table, definition.format(), spec, State.BUILDING));
     tx.put(table, definition.without(index).with(index).encode());
     return index;
   }
@@ -284,14 +285,8 @@ public final class IndexBuilder {
               }
               upkeep.applyIn(tx);
             });
-    IndexId members =
-        job.read(
-            view ->
-                TableDefinition.read(view, table)
-                    .index(IndexSpec.MEMBERS)
-                    .orElseThrow()
-                    .trees()
-                    .getFirst());
+    StoredIndex members =
+        job.read(view -> TableDefinition.read(view, table).index(IndexSpec.MEMBERS).orElseThrow());
     walk(
         job,
         view -> stillWith(view, table, index),
@@ -313,50 +308,63 @@ public final class IndexBuilder {
     }
   }
 
-  private static void sweep(Job job, long table, StoredIndex index, IndexId tree) {
+  private static void sweep(Job job, long table, StoredIndex index) {
     walk(
         job,
         view -> stillWith(view, table, index),
-        tree,
+        index,
         some -> {
-          List<Object> tombstones =
-              some.stream().filter(entry -> entry.id() == table).map(Entry::key).toList();
+          List<Entry> tombstones = some.stream().filter(entry -> entry.id() == table).toList();
           if (!tombstones.isEmpty()) {
             job.write(
                 tx -> {
                   Upkeep.bypass(tx);
                   stillWith(tx, table, index);
-                  Tree now = new Tree(tx, tree);
-                  NavigableMap<Object, Long> removals = new TreeMap<>();
-                  tombstones.stream()
-                      .filter(key -> now.get(key) == table)
-                      .forEach(key -> removals.put(key, Entry.NONE));
-                  now.change(removals);
+                  Changes removals = new Changes();
+                  for (Entry tombstone : tombstones) {
+                    IndexId tree = index.treeFor((TableKey) tombstone.key());
+                    if (new Tree(tx, tree).get(tombstone.key()) == table) {
+                      removals.of(tree).put(tombstone.key(), Entry.NONE);
+                    }
+                  }
+                  removals.applyIn(tx);
                 });
           }
         });
   }
 
-  /** Tells of a tree's entries, some from each transaction. Each begins with the guard. */
+  /**
+   * Tells of an index's entries, tree by tree, and some from each transaction. Each begins with the
+   * guard.
+   */
   private static void walk(
-      Job job, Consumer<View> guard, IndexId tree, Consumer<List<Entry>> told) {
-    List<Entry> some = firstEntries(job, guard, tree, KeyRange.ALL);
+      Job job, Consumer<View> guard, StoredIndex index, Consumer<List<Entry>> told) {
+    List<Entry> some = entriesAfter(job, guard, index, null);
     told.accept(some);
     while (some.size() == MEMBERS_A_READ) {
-      some = firstEntries(job, guard, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
+      some = entriesAfter(job, guard, index, (TableKey) some.getLast().key());
       told.accept(some);
     }
   }
 
-  private static List<Entry> firstEntries(
-      Job job, Consumer<View> guard, IndexId tree, KeyRange range) {
+  private static List<Entry> entriesAfter(
+      Job job, Consumer<View> guard, StoredIndex index, @Nullable TableKey last) {
+    List<IndexId> trees = index.trees();
+    int first = last == null ? 0 : trees.indexOf(index.treeFor(last));
     return job.read(
         view -> {
           guard.accept(view);
-          Entries.Scan scan = new Tree(view, tree).scan(range, true);
+          if (last == null) {
+            view.prefetch(trees.stream().mapToLong(IndexId::root).toArray());
+          }
           List<Entry> some = new ArrayList<>();
-          while (some.size() < MEMBERS_A_READ && scan.next() instanceof Entry entry) {
-            some.add(entry);
+          for (int i = first; i < trees.size() && some.size() < MEMBERS_A_READ; i++) {
+            KeyRange range =
+                last != null && i == first ? KeyRange.ALL.beyond(last, true) : KeyRange.ALL;
+            Entries.Scan scan = new Tree(view, trees.get(i)).scan(range, true);
+            while (some.size() < MEMBERS_A_READ && scan.next() instanceof Entry entry) {
+              some.add(entry);
+            }
           }
           return some;
         });

@@ -132,10 +132,12 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
   }
 
   /** How many trees a new index is spread over. */
-  int stripes() {
-    return kind == Kind.BOX || fields.isEmpty() || fields.getFirst().order() == KeyField.Order.NONE
-        ? 1
-        : STRIPES;
+  int stripes(TableFormat format) {
+    boolean isSpread =
+        fields.isEmpty()
+            ? format == TableFormat.SPREAD
+            : kind != Kind.BOX && fields.getFirst().order() != KeyField.Order.NONE;
+    return isSpread ? STRIPES : 1;
   }
 
   /**

@@ -51,14 +51,19 @@ public record TableDefinition(
    * @param roots those of its stripes
    */
   public record StoredIndex(IndexSpec spec, State state, List<Long> roots) {
+    /** The nodes of a list of members are small, and every scan reads all its roots. */
+    private static final int MEMBER_ROOTS_A_PAGE = 16;
+
     /** Creates the empty trees, in the area of a table, or given 0 of a new one. */
-    static StoredIndex create(Transaction tx, long table, IndexSpec spec, State state) {
+    static StoredIndex create(
+        Transaction tx, long table, TableFormat format, IndexSpec spec, State state) {
       StoredForms.Nodes form = TableForms.installed().nodes(Membership.NODE);
       byte[] empty = form.encode(Node.EMPTY, 0);
       List<Long> roots = new ArrayList<>(List.of(tx.createApart(empty, table)));
-      while (roots.size() < spec.stripes()) {
+      int rootsAPage = spec.fields().isEmpty() ? MEMBER_ROOTS_A_PAGE : form.nodesAPage();
+      while (roots.size() < spec.stripes(format)) {
         roots.add(
-            roots.size() % form.nodesAPage() == 0
+            roots.size() % rootsAPage == 0
                 ? tx.createApart(empty, table)
                 : tx.create(empty, roots.getLast()));
       }
@@ -93,7 +98,7 @@ public record TableDefinition(
     return withEmptyTrees(
         tx,
         0,
-        TableFormat.TYPED,
+        TableFormat.ofNewTable(tx),
         Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
   }
 
@@ -109,7 +114,7 @@ public record TableDefinition(
         specs.stream()
             .map(spec -> spec.storedIn(format))
             .distinct()
-            .map(spec -> StoredIndex.create(tx, table, spec, State.READY))
+            .map(spec -> StoredIndex.create(tx, table, format, spec, State.READY))
             .toList(),
         tx.createApart(TableForms.installed().encodeUsers(List.of()), table));
   }

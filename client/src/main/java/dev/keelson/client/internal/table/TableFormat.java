@@ -11,7 +11,9 @@ public enum TableFormat {
   /** Format 1, of release 0.5.0. Indexes hold values as they are stored. */
   UNTYPED(1),
   /** Format 2. An index has the types and defaults of the record that declared it. */
-  TYPED(2);
+  TYPED(2),
+  /** Format 3, of release 0.8.0. The list of members has many trees, so loaders seldom meet. */
+  SPREAD(3);
 
   static final String HOW_TO_UPGRADE =
       "run `keelson upgrade oldest-client 0.6` and call addIndex again";
@@ -22,18 +24,30 @@ public enum TableFormat {
     this.number = number;
   }
 
+  /**
+   * Earlier releases refuse a table of format 3. So it waits for the end of the cluster's upgrade,
+   * and until the node serves no client of theirs.
+   */
+  static TableFormat ofNewTable(View view) {
+    return ((Tx) view).releases() instanceof NodeStatus.Releases releases
+            && isAtLeast(releases.clusterVersion(), FormatVersion.V0_8)
+            && releases.clients().stream()
+                .allMatch(clients -> isAtLeast(clients.release(), FormatVersion.V0_8))
+        ? SPREAD
+        : TYPED;
+  }
+
   /** The format that a table in this one may take on. No client that may connect loses a table. */
   TableFormat upgraded(View view) {
     return this == UNTYPED
             && ((Tx) view).releases() instanceof NodeStatus.Releases releases
-            && knowsTypes(releases.oldestClient())
+            && isAtLeast(releases.oldestClient(), FormatVersion.V0_6)
         ? TYPED
         : this;
   }
 
-  private static boolean knowsTypes(String release) {
+  private static boolean isAtLeast(String release, FormatVersion version) {
     return !release.isEmpty()
-        && !ReleaseNumber.parse(release)
-            .isBefore(ReleaseNumber.parse(FormatVersion.V0_6.release()));
+        && !ReleaseNumber.parse(release).isBefore(ReleaseNumber.parse(version.release()));
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.table;
 
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.SkippingStart;
+import dev.keelson.client.internal.txn.PageBlocks;
 import dev.keelson.protocol.Ids;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -154,11 +155,13 @@ public final class TableKey implements Comparable<TableKey>, SkippingStart {
   /**
    * Which of so many trees holds the keys that begin with this one's first value. It reads the
    * bytes as decimal digits, so consecutive tags go to the trees in turn, and do not meet by
-   * chance.
+   * chance. A key that is only a member goes by the {@link PageBlocks block} of its page.
    */
   int stripe(int stripes) {
     if (stripes == 1) {
       return 0;
+    } else if (bytes[0] == MEMBER) {
+      return (int) (PageBlocks.of(Ids.page(member())) % stripes);
     }
     int stripe = 0;
     for (int at = 0, end = endOfValue(0); at < end; at++) {

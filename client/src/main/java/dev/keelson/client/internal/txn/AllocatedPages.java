@@ -7,6 +7,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -68,21 +69,54 @@ final class AllocatedPages {
    * @param hurried whether others wait for the caller, so that no shard is checked
    */
   long takeEmptyPage(boolean hurried) {
-    while (pollEmpty() instanceof Long page) {
-      if (hurried || takesObjects(page)) {
-        restockIfDistant();
-        return page;
-      }
-    }
-    Reply.Allocated allocated = allocate(nextBatch());
+    return take(false, hurried).getFirst();
+  }
+
+  /**
+   * The same for all its pages in one of the {@link PageBlocks}, so that no other transaction
+   * creates there meanwhile. The caller gives back those that it does not use.
+   */
+  Deque<Long> takeBlock(boolean hurried) {
     synchronized (this) {
-      lastPage = allocated.firstPage();
-      for (int i = 1; i < allocated.pages(); i++) {
-        empty.add(allocated.firstPage() + i);
+      batchPages = Math.max(batchPages, PageBlocks.PAGES);
+    }
+    return take(true, hurried);
+  }
+
+  synchronized void giveBack(Deque<Long> unused) {
+    unused.reversed().forEach(empty::addFirst);
+  }
+
+  private Deque<Long> take(boolean wholeBlock, boolean hurried) {
+    Deque<Long> taken = poll(wholeBlock);
+    while (!taken.isEmpty() && !hurried && !takesObjects(taken.getFirst())) {
+      taken = poll(wholeBlock);
+    }
+    if (taken.isEmpty()) {
+      Reply.Allocated allocated = allocate(nextBatch());
+      synchronized (this) {
+        lastPage = allocated.firstPage();
+        for (long page = lastPage; page < lastPage + allocated.pages(); page++) {
+          boolean isTaken = page == lastPage || (wholeBlock && PageBlocks.isSame(page, lastPage));
+          (isTaken ? taken : empty).add(page);
+        }
       }
     }
     restockIfDistant();
-    return allocated.firstPage();
+    return taken;
+  }
+
+  private synchronized Deque<Long> poll(boolean wholeBlock) {
+    Deque<Long> taken = new ArrayDeque<>();
+    if (pollEmpty() instanceof Long first) {
+      taken.add(first);
+      while (wholeBlock
+          && empty.peekFirst() instanceof Long next
+          && PageBlocks.isSame(next, first)) {
+        taken.add(empty.removeFirst());
+      }
+    }
+    return taken;
   }
 
   private synchronized Request.Allocate nextBatch() {

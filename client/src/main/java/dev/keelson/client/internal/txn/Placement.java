@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Placement {
   /** In each area, the home of objects that are created near nothing. No object lies in it. */
   private static final long NO_HOME = 0;
+
+  /** A smaller transaction would waste too many page numbers by giving up its block. */
+  private static final int PAGES_OF_A_BATCH = 8;
 
   private record Home(AllocatedPages space, long page) {}
 
@@ -43,6 +47,11 @@ final class Placement {
   private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Map<Home, Target> overflow = new LinkedHashMap<>();
 
+  /** In each area, the pages that are left of the block that it has taken last. */
+  private final Map<AllocatedPages, Deque<Long>> blocks = new LinkedHashMap<>();
+
+  private boolean takesBlocks;
+
   Placement(Tx tx) {
     this.tx = tx;
   }
@@ -50,6 +59,11 @@ final class Placement {
   boolean wasEmpty(long page) {
     Target target = targets.get(page);
     return target != null && target.wasEmpty;
+  }
+
+  /** Takes its further pages in {@link PageBlocks}. */
+  void keepToBlocks() {
+    takesBlocks = true;
   }
 
   long apart(long neighbour, int length) {
@@ -78,6 +92,11 @@ final class Placement {
 
   /** Returns the pages that have room left. */
   void end(boolean committed) {
+    // A batch that has lost will enter the same members again, and the block's next user meet it.
+    if (committed || targets.size() < PAGES_OF_A_BATCH) {
+      blocks.forEach(AllocatedPages::giveBack);
+    }
+    blocks.clear();
     targets.values().removeIf(target -> !target.fits(1) || (target.wasEmpty && !committed));
     targets.values().forEach(target -> target.space.giveBack(target.page, target.takenSlots));
     overflow.forEach(
@@ -98,10 +117,21 @@ final class Placement {
   }
 
   private Target openEmptyPage(AllocatedPages space) {
-    Target target =
-        new Target(space, tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
+    Target target = new Target(space, tx.waitingFor(() -> takeEmptyPage(space)), true);
     targets.put(target.page, target);
     return target;
+  }
+
+  private long takeEmptyPage(AllocatedPages space) {
+    if (!takesBlocks) {
+      return space.takeEmptyPage(tx.isInRound());
+    }
+    Deque<Long> block = blocks.get(space);
+    if (block == null || block.isEmpty()) {
+      block = space.takeBlock(tx.isInRound());
+      blocks.put(space, block);
+    }
+    return block.removeFirst();
   }
 
   /** The page, if it is this client's and no other transaction is creating in it. */

@@ -118,7 +118,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          long id = writer.create(placement().near(near, value.length), value);
+          long id = writer.create(placementFor(value).near(near, value.length), value);
           areas().onCreated(id, near);
           return id;
         });
@@ -134,7 +134,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return lock.call(
         () -> {
           WriteSet.checkSize(value);
-          long id = writer.create(placement().apart(near, value.length), value);
+          long id = writer.create(placementFor(value).apart(near, value.length), value);
           areas().onCreated(id, near);
           return id;
         });
@@ -575,10 +575,13 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
         });
   }
 
-  private Placement placement() {
+  private Placement placementFor(byte[] value) {
     checkOpen();
     if (placement == null) {
       placement = new Placement(this);
+    }
+    if (hook.concerns(value, 0, value.length)) {
+      placement.keepToBlocks();
     }
     return placement;
   }

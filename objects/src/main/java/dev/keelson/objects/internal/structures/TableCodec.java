@@ -44,10 +44,13 @@ public final class TableCodec {
 
   static byte[] encode(TableDefinition table) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
-    if (table.format() == TableFormat.TYPED && !table.records().isEmpty()) {
-      table.records().forEach(fields.put("format", WITH_RECORDS).putArray("records")::add);
-    } else if (table.format() != TableFormat.UNTYPED) {
-      fields.put("format", table.format().number);
+    if (table.format() != TableFormat.UNTYPED) {
+      if (table.format() == TableFormat.TYPED && !table.records().isEmpty()) {
+        fields.put("format", WITH_RECORDS);
+      } else {
+        fields.put("format", table.format().number);
+      }
+      table.records().forEach(name -> fields.withArrayProperty("records").add(name));
     }
     ArrayNode indexes = fields.putArray("indexes");
     if (table.needsTypes()) {

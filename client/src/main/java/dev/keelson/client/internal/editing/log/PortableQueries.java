@@ -13,10 +13,13 @@ import dev.keelson.client.internal.table.PortableRanges;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,8 +30,11 @@ import java.util.stream.Stream;
  * import runs them again and compares, so that any later change clashes.
  */
 final class PortableQueries {
-  /** How many more entries of a stripe or set a query may come to rest on. */
+  /** How many more entries of an index or set a query may come to rest on. */
   private static final int MOST_ADDED_ENTRIES = 10_000;
+
+  /** A portable range, which may span the stripes of its index. */
+  private record Query(long table, KeyRange range) {}
 
   private PortableQueries() {}
 
@@ -50,6 +56,7 @@ final class PortableQueries {
         Stream.concat(LongStream.of(passed).boxed(), edit.reads.keySet().stream())
             .filter(id -> Membership.isDefinition(snapshot.get(id)))
             .toList();
+    Map<Query, Long> added = new HashMap<>();
     stripes.forEach(
         (stripe, use) -> {
           boolean hasOnlyScans =
@@ -59,6 +66,7 @@ final class PortableQueries {
           if (!hasOnlyScans) {
             throw new NotPortableException(edit, "rests on single entries of a table's index");
           }
+          Set<Query> counted = new HashSet<>();
           for (EntryRead read : use.scanned()) {
             boolean stands = false;
             for (long table : tables) {
@@ -68,11 +76,12 @@ final class PortableQueries {
                 var unused = PortableRanges.renumbered(range, ids);
                 add(edit, new IndexId(table, IndexId.TABLE), new EntryRead(range, Node.EMPTY), use);
                 stands = read.isSameAs(scan(snapshot, stripe, read.range()));
-                if (hasMore(
-                    snapshot,
-                    stripe,
-                    List.of(PortableRanges.keysOf(range)),
-                    read.found().size() + MOST_ADDED_ENTRIES)) {
+                int found = read.found().size();
+                List<KeyRange> keys = List.of(PortableRanges.keysOf(range));
+                long more = count(snapshot, stripe, keys, found + MOST_ADDED_ENTRIES) - found;
+                Query query = new Query(table, range);
+                if (added.merge(query, counted.add(query) ? more : 0, Long::sum)
+                    > MOST_ADDED_ENTRIES) {
                   throw tooWide(edit);
                 }
               }
@@ -108,7 +117,7 @@ final class PortableQueries {
             List<KeyRange> unread = Renumbering.gapsIn(use.scanned());
             if (snapshot.get(set.root()) == null) { // An edit has created it.
               unread.forEach(range -> use.scanned().add(new EntryRead(range, Node.EMPTY)));
-            } else if (hasMore(snapshot, set, unread, MOST_ADDED_ENTRIES)) {
+            } else if (count(snapshot, set, unread, MOST_ADDED_ENTRIES) > MOST_ADDED_ENTRIES) {
               throw tooWide(edit);
             } else {
               unread.forEach(range -> use.scanned().add(scan(snapshot, set, range)));
@@ -148,15 +157,16 @@ final class PortableQueries {
     return TableKey.EMPTY.and(sum);
   }
 
-  private static boolean hasMore(View view, IndexId index, List<KeyRange> ranges, long entries) {
-    long left = entries;
+  /** Stops counting once there are more than the most. */
+  private static long count(View view, IndexId index, List<KeyRange> ranges, long most) {
+    long entries = 0;
     for (KeyRange range : ranges) {
       Entries.Scan scan = new Tree(view, index).scan(range, true);
-      while (left >= 0 && scan.next() != null) {
-        left--;
+      while (entries <= most && scan.next() != null) {
+        entries++;
       }
     }
-    return left < 0;
+    return entries;
   }
 
   /**
