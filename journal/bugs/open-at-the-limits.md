@@ -23,11 +23,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## `addIndex` writes with the square of the table's size
 
-**Found by** an independent model tester. In a heap of 256 MB, eight times the members took 40 times the writes.
-
-**Cause.** `IndexBuilder` sorts only `BYTES_A_ROUND` at a time, a twentieth of the heap and at most 600 MB, and each `flush` rewrites nearly every leaf so far.
-
-**Test.** `IndexBuildWritesTest` runs a program with a heap of 64 MB, and allows two writes of each node. With 40,000 members it counted 4.5, and 1.2 in a heap of 1 GB. It keeps 30,000, to be quicker.
+[Fixed.](add-index-wrote-quadratically.md)
 
 ## A large value in a full cache is decoded at every read
 

@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code addIndex} writes each node of the index about once, whatever the program's heap. */
 class IndexBuildWritesTest {
@@ -22,14 +21,7 @@ class IndexBuildWritesTest {
   private static final int BATCH = 2000;
   private static final String RESULT = "writes-of-each";
 
-  private static final class NodesRewritten extends RuntimeException {
-    NodesRewritten(double times) {
-      super("Each node of the index was written %.1f times".formatted(times));
-    }
-  }
-
   @Test
-  @ExpectedToFail(withExceptions = NodesRewritten.class)
   void inAHeapThatSortsAFewThousandKeysAtATime(@TempDir Path folder) throws Exception {
     Programs.run(
         System.getProperty("java.home"),
@@ -40,9 +32,7 @@ class IndexBuildWritesTest {
         "-XX:+ExitOnOutOfMemoryError");
 
     double times = Double.parseDouble(Files.readString(folder.resolve(RESULT)));
-    if (times > 2) {
-      throw new NodesRewritten(times);
-    }
+    assertThat(times).isLessThanOrEqualTo(2);
   }
 
   static final class Tool {

@@ -20,11 +20,12 @@ import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import dev.keelson.client.internal.table.Upkeep.Added;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.Limits;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,19 +41,16 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills indexes over many transactions. It sorts the entries of many members, so that a transaction
- * writes few leaves. Entering one twice does no harm, so work that was killed is simply run again.
+ * Fills indexes over many transactions. It sorts the entries of all members, so that each leaf is
+ * written about once. Entering one twice does no harm, so work that was killed is simply run again.
  */
 public final class IndexBuilder {
   private static final System.Logger LOG = System.getLogger(IndexBuilder.class.getName());
 
   private static final int MEMBERS_A_READ = 4096;
 
-  /** The heap that a waiting entry takes, beside the bytes of its key. */
-  private static final int ENTRY_BYTES = 125;
-
-  /** What the waiting entries may take. One member's can come on top. */
-  private static final long BYTES_A_ROUND =
+  /** The heap in which entries are sorted. One member's can come on top. */
+  private static final long SORT_BYTES =
       Math.min(600_000_000, Runtime.getRuntime().maxMemory() / 20);
 
   /** Few, so that a batch seldom meets a writer, and holds none up for long. */
@@ -60,8 +58,8 @@ public final class IndexBuilder {
 
   private static final int ENTRIES_A_COMMIT = 10_000;
 
-  /** The entries of the ids before position {@code end}, and the heap that they take. */
-  private record Found(List<Added> entries, long bytes, int end) {}
+  /** The entries of the ids before position {@code end}. */
+  private record Found(List<Added> entries, int end) {}
 
   private final Job job;
   private final int entriesACommit;
@@ -72,8 +70,9 @@ public final class IndexBuilder {
   /** Is given each batch in its transaction. */
   private final BiConsumer<Transaction, List<Added>> committer;
 
-  private final Map<IndexId, List<Added>> waiting = new LinkedHashMap<>();
-  private long waitingBytes;
+  private final EntrySorter sorter =
+      new EntrySorter(
+          SORT_BYTES, new SortFile(Path.of(System.getProperty("java.io.tmpdir"))), this::enter);
 
   private IndexBuilder(
       Job job,
@@ -179,6 +178,11 @@ public final class IndexBuilder {
               references.forEach(upkeep::requireTarget);
               upkeep.applyIn(tx);
             });
+    builder.build(() -> readLoaded(job, loaded, guard, builder));
+  }
+
+  private static void readLoaded(
+      Job job, PrimitiveIterator.OfLong loaded, Consumer<View> guard, IndexBuilder builder) {
     Map<Long, List<StoredIndex>> attached = new HashMap<>();
     while (loaded.hasNext()) {
       LongStream.Builder some = LongStream.builder();
@@ -199,7 +203,6 @@ public final class IndexBuilder {
       }
       builder.read(ids, table -> attached.getOrDefault(table, List.of()));
     }
-    builder.flush();
   }
 
   private static Set<Long> tablesOf(View view, long[] ids) {
@@ -287,15 +290,12 @@ public final class IndexBuilder {
             });
     StoredIndex members =
         job.read(view -> TableDefinition.read(view, table).index(IndexSpec.MEMBERS).orElseThrow());
-    walk(
-        job,
-        view -> stillWith(view, table, index),
-        members,
+    Consumer<List<Entry>> reader =
         some ->
             builder.read(
                 some.stream().mapToLong(Entry::id).toArray(),
-                its -> its == table ? List.of(index) : List.of()));
-    builder.flush();
+                its -> its == table ? List.of(index) : List.of());
+    builder.build(() -> walk(job, view -> stillWith(view, table, index), members, reader));
   }
 
   private static void checkReadsAsStored(IndexSpec spec, long member, byte[] stored, byte[] read) {
@@ -378,20 +378,20 @@ public final class IndexBuilder {
     return definition;
   }
 
+  /** Enters the entries of all members that the task {@linkplain #read reads}. */
+  private void build(Runnable reading) {
+    try (sorter) {
+      reading.run();
+      sorter.flush();
+    }
+  }
+
   private void read(long[] ids, LongFunction<List<StoredIndex>> indexesOfTable) {
     for (int done = 0; done < ids.length; ) {
       long[] rest = Arrays.copyOfRange(ids, done, ids.length);
       Found found = job.read(view -> firstThatFit(view, rest, indexesOfTable));
-      for (Added entry : found.entries) {
-        waiting
-            .computeIfAbsent(entry.index().treeFor(entry.key()), unused -> new ArrayList<>())
-            .add(entry);
-      }
+      sorter.addAll(found.entries);
       done += found.end;
-      waitingBytes += found.bytes;
-      if (waitingBytes >= BYTES_A_ROUND) {
-        flush();
-      }
     }
   }
 
@@ -401,7 +401,7 @@ public final class IndexBuilder {
     List<Added> entries = new ArrayList<>();
     long bytes = 0;
     int end = 0;
-    while (end < ids.length && waitingBytes + bytes < BYTES_A_ROUND) {
+    while (end < ids.length && bytes < sorter.room()) {
       long id = ids[end++];
       if (view.get(id) instanceof byte[] value && Membership.tableOf(value) != 0) {
         long table = Membership.tableOf(value);
@@ -410,35 +410,30 @@ public final class IndexBuilder {
           checker.visit(id, value);
           for (TableKey key : index.spec().keysOf(id, fields)) {
             entries.add(new Added(table, index, key, id));
-            bytes += ENTRY_BYTES + key.bytes().length;
+            bytes += EntrySorter.bytesOf(key);
           }
         }
       }
     }
-    return new Found(entries, bytes, end);
+    return new Found(entries, end);
   }
 
-  private void flush() {
+  private void enter(Iterator<Added> sorted) {
     List<Added> batch = new ArrayList<>();
     long mostBytes = 0;
-    for (List<Added> ofTree : waiting.values()) {
-      ofTree.sort(Comparator.comparing(Added::key));
-      for (Added entry : ofTree) {
-        batch.add(entry);
-        // Each may go to a leaf of its own.
-        mostBytes += (long) TreeWriter.MAX_ENTRIES * (entry.key().bytes().length + 2 * Long.BYTES);
-        if (batch.size() == entriesACommit || mostBytes > Limits.TRANSACTION_BYTES / 2) {
-          commit(batch);
-          batch.clear();
-          mostBytes = 0;
-        }
+    while (sorted.hasNext()) {
+      Added entry = sorted.next();
+      batch.add(entry);
+      // Each may go to a leaf of its own.
+      mostBytes += (long) TreeWriter.MAX_ENTRIES * (entry.key().bytes().length + 2 * Long.BYTES);
+      if (batch.size() == entriesACommit
+          || mostBytes > Limits.TRANSACTION_BYTES / 2
+          || !sorted.hasNext()) {
+        commit(batch);
+        batch.clear();
+        mostBytes = 0;
       }
     }
-    if (!batch.isEmpty()) {
-      commit(batch);
-    }
-    waiting.clear();
-    waitingBytes = 0;
   }
 
   private void commit(List<Added> batch) {
