@@ -44,8 +44,4 @@ The first draft passed with a still smaller cache, probably because the new vers
 
 ## The commit time and the conflicts hide contention
 
-**Found by** an independent model tester, with 32 workstations that drew numbers from one counter.
-
-**Cause.** They queue for a reservation before they commit. The commit time runs from the commit's arrival, and an update that has had its turn does not conflict. The wait shows only in the figures for reservations.
-
-**Test.** `VisibleContentionTest`: a write takes about 90 ms on the simulation's clock, and the nodes count 1.2 ms and no conflict.
+[Fixed.](the-commit-time-hid-contention.md)

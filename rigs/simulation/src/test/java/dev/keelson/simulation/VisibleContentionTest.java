@@ -11,26 +11,16 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Workstations draw numbers from one counter, and spend nearly all their time queueing for it. */
 final class VisibleContentionTest {
-  private static final class ContentionHidden extends RuntimeException {
-    ContentionHidden(long commits, long felt, long shown, long conflicts) {
-      super(
-          "%d writes took %d µs each, and the nodes count %d µs and %d conflicts"
-              .formatted(commits, felt, shown, conflicts));
-    }
-  }
-
   private final Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(1 << 30));
   private boolean working = true;
   private long calls;
   private long callMicros;
 
   @Test
-  @ExpectedToFail(withExceptions = ContentionHidden.class)
-  void theCommitTimeOrTheConflictsShowWhatUsersWaitFor() {
+  void theCommitTimeShowsWhatUsersWaitFor() {
     scene.cluster.makeThreadsAlike();
     long counter = scene.connect(scene.leader()).create(1)[0];
     List<Supplier<Long>> writers = Stream.generate(() -> keepDrawing(counter)).limit(32).toList();
@@ -39,19 +29,15 @@ final class VisibleContentionTest {
     callMicros = 0;
     long commitsBefore = scene.total("commits");
     long microsBefore = scene.total("commit_micros");
-    long conflictsBefore = scene.total("conflicts");
 
     scene.world.run(3 * SECONDS);
 
     long commits = scene.total("commits") - commitsBefore;
     long shown = (scene.total("commit_micros") - microsBefore) / commits;
-    long conflicts = scene.total("conflicts") - conflictsBefore;
     long felt = callMicros / calls;
     working = false;
     assertThat(writers).allMatch(writer -> writer.get() > 0);
-    if (felt > 4 * shown && conflicts < commits / 10) {
-      throw new ContentionHidden(commits, felt, shown, conflicts);
-    }
+    assertThat(shown).isBetween(felt / 2, felt + felt / 10);
   }
 
   private Supplier<Long> keepDrawing(long counter) {

@@ -16,6 +16,7 @@ import dev.keelson.server.gateway.commit.Admission;
 import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.gateway.commit.CommitRoute;
 import dev.keelson.server.gateway.commit.Commits;
+import dev.keelson.server.gateway.commit.Writer;
 import dev.keelson.server.gateway.read.Fetches;
 import dev.keelson.server.gateway.read.LogReads;
 import dev.keelson.server.gateway.session.ClientReleases;
@@ -623,6 +624,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   private void reserve(Session session, long call, Request.Reserve request) {
     long arrivedMicros = context.now();
+    Writer writer = writers.of(session);
     forwarder.forward(
         session,
         request,
@@ -635,6 +637,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
                     ? Latency.READ_RESERVATION
                     : Latency.WRITE_RESERVATION,
                 context.now() - arrivedMicros);
+            writer.onGranted(request.reservation(), context.now() - arrivedMicros);
             reservationWaits.onGranted(request, context.now() - arrivedMicros);
             if (request.slowMillis() > 0) { // Fetching a value might take a long round trip.
               values.whenLoaded(request::covers, () -> grant(session, call, request, reply));

@@ -10,7 +10,8 @@ public enum Counter implements Metric {
   COMMITS("Commits that this node acknowledged to its clients."),
   COMMITS_UNSTAGED("Acknowledged commits that staged no writes at replicas beforehand."),
   COMMITS_UNDATED("Commits that this node, as the leader, could give no time."),
-  COMMIT_MICROS("Microseconds from the arrival of commits to their acknowledgement, summed."),
+  COMMIT_MICROS(
+      "Microseconds from the arrival of commits to their acknowledgement, and in queues for reservations, summed."),
   DELTA_WRITES("Writes that clients sent as differences from an earlier value."),
   CONFLICTS("Commits that were answered with a conflict, or told to reserve their objects first."),
   COMMITS_WAITED("Commits that waited, before staging, for one that writes what they read."),

@@ -7,7 +7,10 @@ public enum Latency implements Metric {
   SYNC("Seconds from a sync's arrival at its gateway to its answer."),
   FETCH("Seconds from a fetch's arrival at its gateway to its pages, unless it reads ahead."),
   READ_AHEAD("Seconds from the arrival of a fetch that reads ahead to its pages."),
-  COMMIT("Seconds from a commit's arrival at its gateway to its acknowledgement."),
+  COMMIT(
+      "Seconds from a commit's arrival at its gateway to its acknowledgement, and those that it "
+          + "had queued for reservations."),
+  COMMIT_CALL("Seconds from a commit's arrival at its gateway to its acknowledgement."),
   STAGING(
       "Seconds from a commit's arrival until a majority of its replicas have its writes on "
           + "disk."),

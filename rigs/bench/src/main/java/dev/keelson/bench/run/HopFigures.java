@@ -30,7 +30,7 @@ final class HopFigures {
           "sync", List.of("sync"),
           "fetch", List.of("fetch"),
           "read_ahead", List.of("read_ahead"),
-          "commit", List.of("commit"),
+          "commit", List.of("commit_call"),
           "reserve", List.of("read_reservation", "write_reservation"));
 
   /** The transactions between two percentiles of latency. */

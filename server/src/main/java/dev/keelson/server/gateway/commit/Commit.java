@@ -591,6 +591,8 @@ final class Commit {
       context.count(Counter.COMMITS);
       context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
       long micros = context.now() - arrivedMicros;
+      context.time(Latency.COMMIT_CALL, micros);
+      micros += writer.queueTimes.take(request.reservation());
       context.count(Counter.COMMIT_MICROS, micros);
       context.time(Latency.COMMIT, micros);
     } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {

@@ -9,6 +9,12 @@ import java.util.function.Consumer;
 public abstract class Writer {
   final CommitWindow.Share window = new CommitWindow.Share();
   final Affinity.Evidence affinity = new Affinity.Evidence();
+  final QueueTimes queueTimes = new QueueTimes();
+
+  /** Counts this wait in the time of the commit that follows. */
+  public final void onGranted(long reservation, long waitedMicros) {
+    queueTimes.onGranted(reservation, waitedMicros);
+  }
 
   /** The name on its certificate. */
   protected abstract String name();
