@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class RenewalTest {
@@ -71,8 +70,11 @@ class RenewalTest {
   void aRevokedNodeDoesNotHoldUpTheRenewalOfAll(boolean isGiven) throws IOException {
     ClusterFolder cluster = earlierReleasesFolder();
     cluster.noteRevoked(List.of("node-1"));
+    FoundingTicket.redeem(cluster.configFile(1), cluster.config(1), Instant.now());
 
-    (isGiven ? renew(cluster, 1, 2, 3) : renew(cluster, 2, 3)).succeeds();
+    try (Node _ = Node.start(cluster.config(1))) {
+      (isGiven ? renew(cluster, 1, 2, 3) : renew(cluster, 2, 3)).succeeds();
+    }
 
     assertThat(refusesOldPeers(cluster, 2)).isTrue();
     assertThat(refusesOldPeers(cluster, 3)).isTrue();
@@ -109,9 +111,6 @@ class RenewalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No node answers to say that it exists",
-      withExceptions = AssertionError.class)
   void aNodeWhoseFolderHasMovedAwayIsNotCutOffByTheOthersRenewal() throws IOException {
     ClusterFolder cluster = earlierReleasesFolder();
     Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));

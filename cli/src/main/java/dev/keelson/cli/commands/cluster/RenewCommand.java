@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     description = "Renew the certificates in folders of credentials, in place.",
     footer =
         "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem. The first"
-            + " renewal of all nodes asks the cluster, if it runs, whether any node is left out.")
+            + " renewal of all nodes shuts out older certificates once a node says that none is left out.")
 final class RenewCommand extends Subcommand {
   @Mixin FolderOption folder;
 
@@ -61,8 +61,9 @@ final class RenewCommand extends Subcommand {
     cluster.requireSecured();
     List<Path> due = checkedTargets(cluster);
     boolean seemAll = cluster.wouldBecomeExclusive(due);
-    List<Integer> leftOut = seemAll ? nodesWithoutFolder(cluster) : List.of();
-    boolean shutsOutOld = seemAll && leftOut.isEmpty();
+    List<Integer> members = seemAll ? membersOf(cluster) : List.of();
+    List<Integer> leftOut = withoutFolder(members, cluster);
+    boolean shutsOutOld = !members.isEmpty() && leftOut.isEmpty();
     for (Path target : due) {
       renew(target, cluster, shutsOutOld);
     }
@@ -71,6 +72,10 @@ final class RenewCommand extends Subcommand {
       out()
           .println(
               "The nodes now refuse any node's certificate from before 0.6.0, so copy them all before you restart one.");
+    } else if (seemAll && members.isEmpty()) {
+      out()
+          .println(
+              "The nodes still take any node's certificate from before 0.6.0, since none answers to say that no other is left out. Once one runs, renew all nodes together again.");
     } else if (seemAll) {
       out()
           .printf(
@@ -81,21 +86,25 @@ final class RenewCommand extends Subcommand {
   }
 
   /** Only the cluster knows of a node whose folder has been moved away. None if it is silent. */
-  private static List<Integer> nodesWithoutFolder(ClusterFolder cluster) throws IOException {
+  private static List<Integer> membersOf(ClusterFolder cluster) throws IOException {
     if (cluster.addresses().isEmpty() || !FileFacts.isDirectory(cluster.admin())) {
       return List.of();
     }
     ClientOptions options = ClientOptions.of(cluster.addresses().toArray(String[]::new));
-    List<String> revoked = cluster.revoked();
     try (Survey survey = new Survey(options.withCredentials(cluster.admin()))) {
-      return survey.take().nodes().stream()
-          .map(Health.Member::node)
-          .filter(node -> !cluster.nodes().contains(node))
-          .filter(node -> !revoked.contains(CertificateAuthority.nodeName(node)))
-          .toList();
+      return survey.take().nodes().stream().map(Health.Member::node).toList();
     } catch (KeelsonException unusableAdmin) {
       return List.of(); // It may be what is being renewed.
     }
+  }
+
+  private static List<Integer> withoutFolder(List<Integer> members, ClusterFolder cluster)
+      throws IOException {
+    List<String> revoked = cluster.revoked();
+    return members.stream()
+        .filter(node -> !cluster.nodes().contains(node))
+        .filter(node -> !revoked.contains(CertificateAuthority.nodeName(node)))
+        .toList();
   }
 
   /** A replaced node's folder stays beside the others, so among several it is passed over. */
