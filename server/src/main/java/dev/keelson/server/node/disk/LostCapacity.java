@@ -9,7 +9,8 @@ import dev.keelson.server.node.disk.io.Space;
  *
  * <p>A folder's <em>capacity</em> is what the node's own files really take, plus what they could.
  * Only others lessen that by much. They are to blame if, since any earlier moment, the capacity has
- * fallen by several margins more than the data has grown.
+ * fallen by several margins more than the data has grown. They also are if they leave it less than one
+ * margin in all, whatever it had before.
  */
 final class LostCapacity {
   /** The greatest capacity so far, and the greatest sum of capacity and data. */
@@ -21,6 +22,8 @@ final class LostCapacity {
 
   /** How far both are below their peaks. */
   private long lostBytes;
+
+  private long capacityBytes = Long.MAX_VALUE;
 
   LostCapacity(Peaks peaks) {
     this.peaks = peaks;
@@ -35,6 +38,7 @@ final class LostCapacity {
     long peakSumBytes = Math.max(peaks.sumBytes, capacityBytes + dataBytes);
     peaks = new Peaks(peakCapacityBytes, peakSumBytes);
     lostBytes = lostAt(capacityBytes, dataBytes);
+    this.capacityBytes = capacityBytes;
   }
 
   /** What others have taken, by a measurement that may be too rough to count towards the peaks. */
@@ -47,7 +51,7 @@ final class LostCapacity {
   /** Makes a full disk overfull, if others have filled it. */
   DiskSpace adjust(DiskSpace verdict, long marginBytes) {
     return verdict.state() == DiskSpace.State.FULL
-            && lostBytes > Space.OVERFULL_MARGINS * marginBytes
+            && (lostBytes > Space.OVERFULL_MARGINS * marginBytes || capacityBytes < marginBytes)
         ? DiskSpace.OVERFULL
         : verdict;
   }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostCapacityTest {
   private static final long MARGIN = 50;
@@ -64,9 +63,6 @@ class LostCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A folder of 0.5.0 has no record of its earlier capacity",
-      withExceptions = AssertionError.class)
   void soIsOneThatFilledItBeforeTheFirstStart(@TempDir Path folder) throws Exception {
     long limit = 64 << 20;
     var settings = new Disk.Settings(folder, 1, 0, limit, HistoryLimits.DEFAULT);
@@ -80,7 +76,6 @@ class LostCapacityTest {
     }
   }
 
-  /** With no record of an earlier capacity, the disk is simply full. */
   @Test
   @Timeout(120)
   void aDiskThatWasFilledBeforeTheFirstStartIsFullUntilSpaceIsFreed(@TempDir Path folder)
@@ -93,7 +88,7 @@ class LostCapacityTest {
       other.setLength(limit);
     }
     try (Disk disk = Disk.open(settings, _ -> {}, _ -> {})) {
-      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.FULL);
+      assertThat(disk.space().isFull()).isTrue();
       Files.delete(folder.resolve("other"));
       while (disk.space().isFull()) {
         Thread.sleep(10);
