@@ -16,6 +16,12 @@ Writes that ride in the log ask no replica. So after a take-over a shard's write
 
 **The price.** Writes to a shard wait until most of its replicas have caught up. Reads do not. Small commits take a round more until the first checkpoints after a take-over.
 
-**What is left.** Until then the shard has one whole copy. If that disk is lost too, `salvage` has the others' earlier state.
+## Commits to other shards
 
-**Test.** `UnfinishedSiteChangeTest.noCommitRests...`, whose two cases fail without the fix.
+That fix left the shard with one whole copy until the others had caught up, and we took that for a limit. It was a loss. Commits to *other* shards were acknowledged meanwhile. If the one disk was then lost, only `salvage` could bring the shard back, and that goes back to one moment for all shards.
+
+So the second option above is now taken too: the first commit after a take-over waits until every shard's floor has passed it (`TakeOverRules.objection`). It does not wait for a shard that is out of room, which may need deletions.
+
+**The price.** Every take-over waits for a checkpoint and a report, and a shard whose mirrors were behind holds up all commits. Reads do not wait. What they show may still have one copy, but no commit that `awaitSecondSite` confirmed.
+
+**Test.** `UnfinishedSiteChangeTest.noCommitRests...`, whose three cases fail without their fixes.

@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.keelson.protocol.Ids;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,8 +90,9 @@ class UnfinishedSiteChangeTest {
 
   /** A small commit's writes ride in the log, and a large one's are staged. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 100_000})
-  void noCommitRestsOnAShardThatOnlyOneNodeHasAfterATakeOver(int bytes) {
+  @CsvSource({"1, false", "100000, false", "1, true"})
+  void noCommitRestsOnAShardThatOnlyOneNodeHasAfterATakeOver(int bytes, boolean isOfAnotherShard) {
+    long target = isOfAnotherShard ? objectInAnotherShard() : counter;
     Machine ahead = sites.second().getFirst();
     List<Machine> behind = sites.second().subList(1, 3);
     behind.forEach(mirror -> mirror.program().freeze());
@@ -117,7 +120,7 @@ class UnfinishedSiteChangeTest {
     var _ =
         bob.start(
             db -> {
-              db.write(tx -> tx.overwrite(counter, Arrays.copyOf(new byte[] {7}, bytes)));
+              db.write(tx -> tx.overwrite(target, Arrays.copyOf(new byte[] {7}, bytes)));
               isAcknowledged[0] = true;
               return 0;
             });
@@ -129,7 +132,16 @@ class UnfinishedSiteChangeTest {
 
     ahead.replaceDisk(new Disk());
     ahead.start();
-    assertThat(scene.connect(behind.getFirst()).read(counter)).isEqualTo(7);
+    assertThat(scene.connect(behind.getFirst()).read(target)).isEqualTo(7);
+  }
+
+  private long objectInAnotherShard() {
+    long id = counter;
+    while (Ids.shard(id) == Ids.shard(counter)) {
+      id = scene.connectAnywhere().create(1)[0];
+    }
+    sites.awaitMirrored();
+    return id;
   }
 
   @Test

@@ -195,6 +195,9 @@ final class Sequencer {
       objection = placer.switchOver().objection();
     }
     if (objection == null) {
+      objection = TakeOverRules.objection(speculative.ledger());
+    }
+    if (objection == null) {
       objection = deferred.objection(request);
     }
     if (objection == null && !hasWaited) {
