@@ -22,6 +22,8 @@ The first tests missed both. One let a second group fetch the history, and so pa
 **The price.** One field in a mirror's report. The first group begins up to 0.4 s later, or 10 s if a mirror is down. Beside a mirror of 0.7.0 all go by the old order.
 
 **What is left.** A group that loses its room *while* it copies is still excused. Nobody can know that when the order is chosen, and by the first row of the table no later choice helps.
+`aTakeOverKeepsTheHistoryIfTheFirstMirrorLoses...` now shows it, and is expected to fail. Once that group has the objects, the others can keep the last cut, and a take-over then loses the outage's commits. Or they go on, and until they have fetched the history a take-over loses that. They go on, since commits count for more.
+Only a mirror that stays whole while it copies would keep both, and [those designs](../decisions/catching-up-in-two-groups.md) were not built.
 
 **Tests.** In `LongOutageTest`: `aTakeOverKeepsTheHistoryThatOnlyTheFirst...`, `aTakeOverHasTheOutagesHistoryOnce...` and `onlyOneMirrorGoesFirst...`.
 

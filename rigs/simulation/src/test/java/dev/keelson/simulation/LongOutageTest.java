@@ -40,6 +40,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link between the sites was down for longer than the leader keeps its log. */
 class LongOutageTest {
+  private static final class HistoryLost extends RuntimeException {}
+
   private static final int OUTAGE_COMMITS = 1000;
 
   private final Scene scene = new Scene(cluster -> cluster.found(4, 3, 3), 64 << 10);
@@ -258,6 +260,30 @@ class LongOutageTest {
     assertThat(takeOverAndEmptyThoseLeftOut().candidate().held().commit())
         .isEqualTo(cut + OUTAGE_COMMITS);
     assertWholePast(cut + OUTAGE_COMMITS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The others give up the last cut for the outage's commits, which have no history yet",
+      withExceptions = HistoryLost.class)
+  void aTakeOverKeepsTheHistoryIfTheFirstMirrorLosesItsRoomWhileItCopies() {
+    sufferOutage("-,-,-");
+    Machine first = sites.second().getFirst();
+    getsNoHistory = this::isFar;
+    sites.mendLink();
+    scene.await("a snapshot", () -> hasJumped(first));
+    first.setHistoryCapacity(4 << 10);
+    getsNoHistory = node -> isFar(node) && !node.equals(first);
+    world.run(60 * SECONDS);
+
+    takeOverAndEmptyThoseLeftOut();
+
+    world.run(60 * SECONDS);
+    User reader = scene.connect(sites.main().getLast(), _ -> TwoSites.optionsFor(sites.main()));
+    assertThat(readParts()).doesNotContain(0);
+    if (reader.<Long>call(db -> db.history().oldest()) > 0) {
+      throw new HistoryLost();
+    }
   }
 
   @ParameterizedTest
