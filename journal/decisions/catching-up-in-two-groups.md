@@ -35,5 +35,5 @@ Random runs with two sites then found an older bug, on one seed of 120. A commit
 
 At first a mirror counted as soon as it had the objects, and [a take-over then lost the history](../bugs/a-take-over-lost-the-history.md). It now counts once it has that too.
 
-With a mirror down, one still goes first, but the one that keeps the last cut is no majority. A take-over then needs the absent mirror to be started. Going on with one node would need the node that went ahead to be emptied, and that destroys a copy.
+With a mirror down, one still goes first, but the one that keeps the last cut is no majority. A take-over then needed the absent mirror, which is [fixed since](../bugs/a-take-over-needed-the-mirror-that-was-down.md).
 With four or more nodes and no zones, placements may leave no group with just one mirror of each shard. All then copy at once, as before.

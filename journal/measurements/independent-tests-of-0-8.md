@@ -32,7 +32,7 @@ Three of the earlier testers' programs expect what is no longer so, and the test
 
 ## Leads
 
-- With a history of 40 MB, a node had lost its earlier history after a kill. Seen once on each release.
+- With a history of 40 MB, a node had lost its earlier history after a kill. Seen once on each release. It did not repeat in 12 kills of all nodes, of one and of three, with a share of 40 MB or with no limit: the oldest commit was the same before and after each. A history that has outgrown its share loses its oldest quarter only 5 s later, so a kill just after a load looks like the cause. The tester's script was not kept, so that is likely and not proven.
 - A restore that 0.7.0's command began keeps its short leap of commit numbers. Seen once.
 - `add-mirror` under load on a narrow link had not ended after 75 s, on either release.
 - `take-over` went on without a running mirror on busy cores, and once blamed a node that ran.

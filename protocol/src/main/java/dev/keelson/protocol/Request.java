@@ -695,6 +695,8 @@ public sealed interface Request {
      * Once a majority has promised the term, has this node end its log at the index, and stand. It
      * logs the revocations and withdrawals with that, so that those clients never get in. The
      * command repeats them in any case, since a cluster before version 0.8 is not sent them.
+     *
+     * @param voters empty for all of the site, unless the operator has given up the others
      */
     @Tag(215)
     @Since(FormatVersion.V0_7)
@@ -703,7 +705,8 @@ public sealed interface Request {
         long term,
         long index,
         @Since(value = FormatVersion.V0_8, droppable = true) List<String> revoked,
-        @Since(value = FormatVersion.V0_8, droppable = true) List<Areas.Withdrawal> withdrawals)
+        @Since(value = FormatVersion.V0_8, droppable = true) List<Areas.Withdrawal> withdrawals,
+        @Since(FormatVersion.V0_8) List<Integer> voters)
         implements OfTakeOver {}
 
     /** Answered {@link Reply.Identity}. */

@@ -30,8 +30,15 @@ public sealed interface TakeOverPlan {
    *
    * @param seenCommit the last commit that the site has heard of
    * @param quietMillis for how long it has not heard the main site
+   * @param witnesses nodes that have gone past the candidate, but without which the others are no
+   *     majority. They only promise, and the others alone become the voters
    */
-  record Ready(List<MirrorState> nodes, MirrorState candidate, long seenCommit, long quietMillis)
+  record Ready(
+      List<MirrorState> nodes,
+      MirrorState candidate,
+      long seenCommit,
+      long quietMillis,
+      List<MirrorState> witnesses)
       implements Possible {}
 
   /** The answer of the most advanced node of the site that would take over, if any has answered. */
@@ -69,31 +76,50 @@ public sealed interface TakeOverPlan {
 
   /** The same for nodes of one site that have left the main one. */
   static TakeOverPlan ofSite(List<MirrorState> site) {
-    if (!(speakerAmong(site).orElse(null) instanceof MirrorState speaker)) {
+    TakeOverPlan plan = ofPart(site, site, false);
+    return plan instanceof Objection && ofPart(site, site, true) instanceof Ready ready
+        ? ready
+        : plan;
+  }
+
+  private static TakeOverPlan ofPart(
+      List<MirrorState> part, List<MirrorState> site, boolean countsWitnesses) {
+    List<MirrorState> counted = countsWitnesses ? site : part;
+    if (!(speakerAmong(part).orElse(null) instanceof MirrorState speaker)) {
       return new Objection("No node of the second site takes part.");
-    } else if (2 * site.size() <= speaker.site().size()) {
+    } else if (2 * counted.size() <= speaker.site().size()) {
       return new Objection(
           "Only %d of the second site's %d nodes can take part, which is no majority. Start more."
-              .formatted(site.size(), speaker.site().size()));
+              .formatted(counted.size(), speaker.site().size()));
     } else if (speaker.role() == Role.TAKING_OVER) {
-      return new Begun(site);
+      return new Begun(part);
     }
     MirrorState candidate = speaker;
     for (int shard = 0; shard < speaker.shards().size(); shard++) {
       List<Integer> copies = speaker.shards().get(shard).nodes();
-      if (2 * site.stream().filter(one -> copies.contains(one.node())).count() <= copies.size()) {
+      if (2 * counted.stream().filter(one -> copies.contains(one.node())).count()
+          <= copies.size()) {
         return new Objection(
             "Most of nodes %s must take part, since they have shard %d.".formatted(copies, shard));
       }
-      if (!(furthestWith(shard, site) instanceof MirrorState holder)) {
-        return withoutFurthest(site, shard);
+      if (!(furthestWith(shard, part) instanceof MirrorState holder)) {
+        return withoutFurthest(part, site, countsWitnesses, shard);
       }
       candidate = byLog().compare(holder, candidate) < 0 ? holder : candidate;
     }
     long end = candidate.held().index();
     // A node has gone further if it copies after an outage, or was cut off from its site.
-    List<MirrorState> within = site.stream().filter(one -> one.appliedIndex() <= end).toList();
-    return within.size() < site.size() ? ofPart(within, site) : ready(site, candidate, site);
+    List<MirrorState> within = part.stream().filter(one -> one.appliedIndex() <= end).toList();
+    if (within.size() < part.size()) {
+      return ofPart(within, site, countsWitnesses);
+    }
+    // Those that are left out may know best what will be lost.
+    return new Ready(
+        part,
+        candidate,
+        site.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
+        site.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow(),
+        counted.stream().filter(one -> !part.contains(one)).toList());
   }
 
   /**
@@ -129,25 +155,11 @@ public sealed interface TakeOverPlan {
             .formatted(end, further.stream().map(MirrorState::node).toList()));
   }
 
-  /** Those that are left out may know best what will be lost. */
-  private static TakeOverPlan ofPart(List<MirrorState> part, List<MirrorState> site) {
-    TakeOverPlan plan = ofSite(part);
-    return plan instanceof Ready ready ? ready(ready.nodes, ready.candidate, site) : plan;
-  }
-
-  private static Ready ready(
-      List<MirrorState> nodes, MirrorState candidate, List<MirrorState> all) {
-    return new Ready(
-        nodes,
-        candidate,
-        all.stream().mapToLong(MirrorState::seenCommit).max().orElseThrow(),
-        all.stream().mapToLong(MirrorState::quietMillis).min().orElseThrow());
-  }
-
   /** Nodes that copy after an outage know of shards that those with the last cut never had. */
-  private static TakeOverPlan withoutFurthest(List<MirrorState> site, int shard) {
-    List<MirrorState> earlier = site.stream().filter(one -> one.shards().size() <= shard).toList();
-    return ofPart(earlier, site) instanceof Ready ready
+  private static TakeOverPlan withoutFurthest(
+      List<MirrorState> part, List<MirrorState> site, boolean countsWitnesses, int shard) {
+    List<MirrorState> earlier = part.stream().filter(one -> one.shards().size() <= shard).toList();
+    return ofPart(earlier, site, countsWitnesses) instanceof Ready ready
         ? ready
         : new Objection(
             ("No mirror has all of shard %d and its history, since they were still copying. Start"

@@ -9,6 +9,7 @@ import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.MirrorState;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -116,15 +117,20 @@ public final class TakeOverRun {
   public TakeOverPlan carryOut(TakeOverPlan.Possible plan) {
     refusals.clear();
     long database = plan.nodes().getFirst().database();
-    long term = plan.nodes().stream().mapToLong(MirrorState::nextTerm).max().orElseThrow();
+    List<MirrorState> asked = new ArrayList<>(plan.nodes());
+    if (plan instanceof TakeOverPlan.Ready ready) {
+      asked.addAll(ready.witnesses());
+    }
+    long term = asked.stream().mapToLong(MirrorState::nextTerm).max().orElseThrow();
     Map<Integer, MirrorState> promised =
-        ask(addressesOf(plan.nodes()), new Admin.LeaveMainSite(database, term));
+        ask(addressesOf(asked), new Admin.LeaveMainSite(database, term));
     TakeOverPlan last = TakeOverPlan.ofSite(List.copyOf(promised.values()));
     last = last instanceof TakeOverPlan.Ready ready ? unlessAbsentKnowMore(ready) : last;
     if (last instanceof TakeOverPlan.Ready ready) {
+      List<Integer> voters = ready.witnesses().isEmpty() ? List.of() : numbersOf(ready.nodes());
       var order =
           new Admin.TakeOverAt(
-              database, term, ready.candidate().held().index(), revoked, withdrawals);
+              database, term, ready.candidate().held().index(), revoked, withdrawals, voters);
       if (ask(addressesOf(List.of(ready.candidate())), order).isEmpty()) {
         return withRefusals("The node that was to lead has not confirmed.");
       }
@@ -142,6 +148,9 @@ public final class TakeOverRun {
    * has since restarted on an old disk.
    */
   private TakeOverPlan unlessAbsentKnowMore(TakeOverPlan.Ready plan) {
+    if (!plan.witnesses().isEmpty()) {
+      return unlessOthersAreGivenUp(plan);
+    }
     Map<Integer, Boolean> hasCaughtUp = new TreeMap<>();
     plan.nodes().forEach(one -> hasCaughtUp.put(one.node(), one.hasCaughtUp()));
     Set<Integer> absent = new TreeSet<>();
@@ -161,6 +170,30 @@ public final class TakeOverRun {
                     + " one did so on an old disk, only these have commits that were confirmed at"
                     + " both sites. To take that risk, name them in --gone.")
                 .formatted(absent));
+  }
+
+  /** The others may have confirmed more together, and could make a take-over of their own. */
+  private TakeOverPlan unlessOthersAreGivenUp(TakeOverPlan.Ready plan) {
+    List<Integer> others =
+        plan.candidate().site().stream()
+            .map(Admin.Address::node)
+            .filter(node -> !numbersOf(plan.nodes()).contains(node))
+            .toList();
+    return gone.containsAll(others)
+        ? plan
+        : new Objection(
+            ("Only nodes %s can go on from commit %d, and they are no majority, since nodes %s are"
+                    + " past it. Start any that is down. Or name nodes %s in --gone, although they"
+                    + " may have confirmed later commits.")
+                .formatted(
+                    numbersOf(plan.nodes()),
+                    plan.candidate().held().commit(),
+                    numbersOf(plan.witnesses()),
+                    others));
+  }
+
+  private static List<Integer> numbersOf(List<MirrorState> nodes) {
+    return nodes.stream().map(MirrorState::node).toList();
   }
 
   private Objection withRefusals(String why) {

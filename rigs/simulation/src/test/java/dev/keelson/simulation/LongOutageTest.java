@@ -135,7 +135,8 @@ class LongOutageTest {
               .toList();
       assertThat(TakeOverPlan.ofSite(states))
           .as("%s", states)
-          .isInstanceOf(TakeOverPlan.Ready.class);
+          .isInstanceOfSatisfying(
+              TakeOverPlan.Ready.class, plan -> assertThat(plan.witnesses()).isEmpty());
       sites.mendLink();
       world.run(100 * MILLIS);
     }
@@ -355,12 +356,34 @@ class LongOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first mirror has gone past the last cut, and the other is no majority",
-      withExceptions = AssertionError.class)
   void aSiteWithAMirrorDownCanTakeOverWhileItCopies() {
     copyWithAMirrorDown();
-    takeOver();
+    Machine down = sites.second().getLast();
+    Machine ahead = sites.second().getFirst();
+    yard.forEach(Machine::crash);
+    isStarved = _ -> false;
+    boolean[] isEmptied = {false}; // It would halt, which ends a simulation.
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return to != ahead.id() || from == to || isEmptied[0];
+          }
+        });
+    assertThat(sites.takeOver(down)).isInstanceOf(TakeOverPlan.Objection.class);
+
+    assertThat(sites.takeOver(down, ahead)).isInstanceOf(TakeOverPlan.Ready.class);
+
+    assertThat(readParts()).containsOnly(0);
+    ahead.replaceDisk(new Disk());
+    isEmptied[0] = true;
+    ahead.start();
+    assertWholePast(cut);
+    scene.connect(ahead, _ -> TwoSites.optionsFor(sites.main())).increment(parts[0]);
+    down.start();
+    world.run(20 * SECONDS);
+    sites.main().get(1).crash();
+    assertThat(readParts()).containsOnlyOnce(1);
   }
 
   @Test

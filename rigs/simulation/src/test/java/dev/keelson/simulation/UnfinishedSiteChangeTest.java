@@ -1,7 +1,5 @@
 package dev.keelson.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.keelson.protocol.Ids;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.client.Claim;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.TakeOverPlan;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.wire.LogEntry;
@@ -27,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A take-over or a switch-over that stops midway. */

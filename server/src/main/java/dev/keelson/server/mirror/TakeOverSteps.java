@@ -114,10 +114,16 @@ final class TakeOverSteps {
       return "does not hold that part of the log";
     }
     // All of the site, so that every majority of the voters meets that of any other take-over.
+    List<Integer> site = state.site().stream().map(Admin.Address::node).toList();
+    List<Integer> voters =
+        request.voters().isEmpty()
+            ? site
+            : site.stream().filter(request.voters()::contains).toList();
+    if (!request.voters().isEmpty() && !voters.contains(context.node())) {
+      return "is not among the voters";
+    }
     raft.takeOver(
-        request.index(),
-        state.site().stream().map(Admin.Address::node).toList(),
-        MissedWithdrawals.entryFor(request, ledgerAt(request.index())));
+        request.index(), voters, MissedWithdrawals.entryFor(request, ledgerAt(request.index())));
     return null;
   }
 

@@ -1,13 +1,13 @@
 package dev.keelson.server.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Eras;
 import dev.keelson.server.wire.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the first leader of a new era logs, and what its first commit waits for. */
 final class TakeOverRules {
@@ -20,8 +20,8 @@ final class TakeOverRules {
 
   /**
    * Why the first commit after a take-over must wait, or null. One disk alone may have a shard's
-   * last writes, and its loss would cost every later commit of any shard, since salvage goes back to
-   * one moment. A shard that is out of room is not waited for, as that may take deletions.
+   * last writes, and its loss would cost every later commit of any shard, since salvage goes back
+   * to one moment. A shard that is out of room is not waited for, as that may take deletions.
    */
   static @Nullable Refused objection(Ledger ledger) {
     if (ledger.takeOvers().isEmpty()

@@ -113,6 +113,11 @@ public final class TakeOverCommand extends Subcommand {
                 member.node());
       }
     }
+    if (!plan.witnesses().isEmpty()) {
+      out()
+          .println(
+              "Reads will work, but commits wait until most replicas of every shard are back. So start each node that halts with an empty data folder.");
+    }
   }
 
   /** Only a node of the new main site opens a session, and then only with a quorum. */

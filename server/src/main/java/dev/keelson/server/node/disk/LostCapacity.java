@@ -9,8 +9,8 @@ import dev.keelson.server.node.disk.io.Space;
  *
  * <p>A folder's <em>capacity</em> is what the node's own files really take, plus what they could.
  * Only others lessen that by much. They are to blame if, since any earlier moment, the capacity has
- * fallen by several margins more than the data has grown. They also are if they leave it less than one
- * margin in all, whatever it had before.
+ * fallen by several margins more than the data has grown. They also are if they leave it less than
+ * one margin in all, whatever it had before.
  */
 final class LostCapacity {
   /** The greatest capacity so far, and the greatest sum of capacity and data. */
