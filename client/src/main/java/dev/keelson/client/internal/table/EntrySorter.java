@@ -47,7 +47,7 @@ final class EntrySorter implements AutoCloseable {
   }
 
   static long bytesOf(TableKey key) {
-    return ENTRY_BYTES + key.bytes().length;
+    return (long) ENTRY_BYTES + key.bytes().length;
   }
 
   /** How much more the heap takes. It is never 0. */
