@@ -59,6 +59,13 @@ class PutFromToTest(unittest.TestCase):
         self.db.write(lambda tx: tx.put(self.ref, self.first, Span(2, 9)))
         self.assertEqual(self.value(), Span(2, 7))
 
+    def test_a_dict_with_tuples_for_keys_takes_its_first_set(self):
+        grid = make_dataclass("Grid", [("trades", dict[tuple[int, ...], frozenset[str] | None])])
+        empty, manned = grid({(1, 2): None}), grid({(1, 2): frozenset({"welder"})})
+        ref = self.db.update(lambda tx: tx.create(empty))
+        self.db.write(lambda tx: tx.put(ref, empty, manned))
+        self.assertEqual(self.value(ref), manned)
+
     def test_it_writes_nothing_if_no_field_differs(self):
         self.db.write(lambda tx: tx.put(self.ref, Span(0, 7)))
         self.assertEqual(self.db.write(lambda tx: tx.put(self.ref, self.first, Span(0, 9))), 0)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored arrays in one place of a value, and below it, whose kinds a write must keep. Elements
  * can move, so all those of an array have one place, as they have one declared type. The keys and
- * the values of a map's pairs have two types, and get a place each where their kinds differ.
+ * the values of a map's pairs have two types, and get a place each.
  */
 final class ArrayPlace {
   private record Field(JsonNode type, String name) {}
@@ -34,9 +34,6 @@ final class ArrayPlace {
   private final Map<Field, ArrayPlace> fields = new HashMap<>();
   private @Nullable ArrayPlace elements;
 
-  /** Whether it, or a place below it, has both lists and sets. */
-  private boolean isMixedAnywhere;
-
   private ArrayPlace() {}
 
   /** The path to an array that would be of another kind, followed by what changes. */
@@ -53,14 +50,12 @@ final class ArrayPlace {
       for (JsonNode element : stored) {
         elements.add(element);
       }
-      isMixedAnywhere |= isMixed() || elements.isMixedAnywhere;
     }
     for (var field : stored.properties()) {
       if (field.getValue().isContainerNode()) {
         ArrayPlace below =
             fields.computeIfAbsent(fieldOf(stored, field.getKey()), absent -> new ArrayPlace());
         below.add(field.getValue());
-        isMixedAnywhere |= below.isMixedAnywhere;
       }
     }
   }
@@ -77,7 +72,6 @@ final class ArrayPlace {
       }
       boolean arePairs =
           isInSet
-              && elements.isMixedAnywhere
               && allArrays().stream().allMatch(array -> array.size() == 2);
       String change =
           arePairs
