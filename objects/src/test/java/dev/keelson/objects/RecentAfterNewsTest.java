@@ -54,6 +54,17 @@ class RecentAfterNewsTest {
   }
 
   @Test
+  void anUpdateThatFoundItsWorkDone() {
+    RefSet<Pipe> hold = bob.update(tx -> tx.createSet(Pipe.class));
+    assertThat(ann.<Boolean>readRecent(AGE, view -> hold.contains(view, pipe))).isFalse();
+    bob.write(tx -> hold.add(tx, pipe));
+
+    assertThat(ann.write(tx -> hold.add(tx, pipe))).isZero();
+
+    assertThat(ann.<Boolean>readRecent(AGE, view -> hold.contains(view, pipe))).isTrue();
+  }
+
+  @Test
   void aSaveThatOnlyRead() {
     drawAndLetAColleagueWiden();
     session.save(tx -> assertThat(tx.get(pipe)).isEqualTo(new Pipe(2)));

@@ -488,6 +488,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
             shared.locks.checkNoneExpired(this);
             shared.claims.checkNoneBroken(this);
           }
+          countAsOwnWork(); // It may have found its work done.
           number = OptionalLong.of(Commit.NONE);
         }
       } else {
