@@ -8,8 +8,8 @@ import dev.keelson.testkit.TestDatabase;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
@@ -127,7 +127,8 @@ class SharedTransactionTest {
               () -> tx.overwrite(ref, new Part(1)),
               () -> CompletableFuture.runAsync(() -> tx.put(ref, new Part(2))).join(),
               () -> tx.put(ref, new Part(2), new Part(3)),
-              () -> tx.raw().put(ref.id(), Objects.requireNonNull(tx.raw().get(refs.getLast().id()))),
+              () ->
+                  tx.raw().put(ref.id(), Objects.requireNonNull(tx.raw().get(refs.getLast().id()))),
               () -> tx.put(ref, new Part(3)),
               () -> tx.modify(ref, part -> new Part(part.number() + 1)));
       for (Runnable meanwhile : writes) {

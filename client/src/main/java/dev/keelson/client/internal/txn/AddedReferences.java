@@ -5,6 +5,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Where a transaction's typed writes may have added references. They are checked together, at its
@@ -32,11 +33,12 @@ public final class AddedReferences {
 
   /** One target that has never existed, if there is any. An offline edit cannot tell. */
   public OptionalLong findMissing(Tx tx) {
-    return holders.pageCount() == 0 && targets.pageCount() == 0
-        ? OptionalLong.empty()
-        : tx.onlineOrElse(
-            () -> ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet()),
-            OptionalLong::empty);
+    if (holders.pageCount() == 0 && targets.pageCount() == 0) {
+      return OptionalLong.empty();
+    }
+    Supplier<OptionalLong> check =
+        () -> ReferenceCheck.findMissing(tx, references, holders.toSet(), targets.toSet());
+    return tx.onlineOrElse(check, check);
   }
 
   /** Throws if there is such a target. */

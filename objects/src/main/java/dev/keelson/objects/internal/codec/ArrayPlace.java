@@ -70,9 +70,7 @@ final class ArrayPlace {
       if (changeOfKind(lists, isInElement) instanceof String change) {
         return change;
       }
-      boolean arePairs =
-          isInSet
-              && allArrays().stream().allMatch(array -> array.size() == 2);
+      boolean arePairs = isInSet && allArrays().stream().allMatch(array -> array.size() == 2);
       String change =
           arePairs
               ? changeInPairs(lists)
