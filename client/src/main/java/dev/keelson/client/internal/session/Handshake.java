@@ -77,8 +77,10 @@ final class Handshake {
 
   /** Why the client may not take this session, or null if it may. */
   @Nullable String objection(String address, Reply.Welcome welcome, long through) {
+    List<String> bothSites = new ArrayList<>(welcome.gateways());
+    bothSites.addAll(welcome.mirrors());
     return identities.objection(
-        cache.get().identity(), address, welcome.identity(), welcome.gateways(), through);
+        cache.get().identity(), address, welcome.identity(), bothSites, through);
   }
 
   /**

@@ -49,7 +49,7 @@ final class IdentityCheck {
    * Why no session may open with the database at this address, or null if one may.
    *
    * @param own the identity of the database that the cache holds, or 0
-   * @param listed the members of the database that has answered
+   * @param listed the members of the database that has answered, its mirrors included
    */
   @Nullable String objection(
       long own, String address, long identity, List<String> listed, long commitNumber) {
