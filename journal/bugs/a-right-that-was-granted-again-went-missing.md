@@ -18,7 +18,7 @@ Each of these guards against a leak that the first design on paper had:
 | Lowering a right keeps its serial | A right that a restore had lowered to reading escaped the note that ended it |
 | A rehearsal makes no serials, and takes its original's | Its own are trillions higher, so a second withdrawal that the standby missed would not apply |
 | A note goes by the newest commit too, not only by the area's last serial | A withdrawal in a restore of an early backup would miss the grants of a later one |
-| Only a leader's word gives a right back, and no note or survivor | Those may be behind a second withdrawal |
+| A leader's word goes before any note, and no other survivor gives a right back | Those may be behind a second withdrawal |
 | The notes in the rehearsal's own folder count | `promote` would undo what the operator withdrew there alone |
 
 | option | why not |
@@ -29,6 +29,10 @@ Each of these guards against a leak that the first design on paper had:
 
 **The price.** Two fields in the areas. A backup of a database with such a grant has format 6, which 0.7.0 cannot read. Grants have no serials before `upgrade finish`, which [at first stayed so](a-grant-from-before-the-upgrade-went-missing.md).
 
-**What is left.** If the standby missed the second grant and the original is lost, nobody who is asked knows of it. The right stays away, which is the safe side. So it does if the withdrawal came while the restore was loading.
+**If the standby missed the second grant and the original is lost,** the right at first stayed away. That was known by reading, and `grantThatTheStandbyMissedOutlastsTheOriginalAsFarAsItStillStood` showed it.
+The folder now notes such a grant with its serial, and `promote` goes by that where no leader of the original answers. The standby then has what a new restore of its backup would have.
+Taking the folder's last line for the truth would have been shorter, but undoes a withdrawal that reached the standby and no folder. So a note counts only if its serial is above all that the standby has heard of in that area (`notedGrantUndoesNoLaterWithdrawal`).
+
+**What is left.** The right stays away, which is the safe side, if the grant was made without the folder, or if the standby heard of a later grant in that area. It comes back, as in any restore, if a second withdrawal was made without the folder and no survivor knows of it. `area grant` says so when it is run that way.
 
 **Tests.** In `LastingWithdrawalsTest`, from `standbyHasARightThatWasGrantedAgain` to `takeOverLeavesAGrantThatCameAfterTheNote`. Two of the eight guard against the leaks above, and pass without the fix too.

@@ -199,6 +199,43 @@ class LastingWithdrawalsTest extends RestoreFixture {
   }
 
   @Test
+  void grantThatTheStandbyMissedOutlastsTheOriginalAsFarAsItStillStood() throws IOException {
+    Cluster standby = standby();
+    grant(live, "yard", "none").succeeds();
+    grant(live, "dock", "none").succeeds();
+    standby.stop();
+    grant(live, "yard", "write").succeeds();
+    grant(live, "dock", "write").succeeds();
+    grant(live, "dock", "read").succeeds();
+    live.stop();
+    restart(standby);
+
+    keelson("promote", GONE, standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).contains("dock: read, yard: write");
+  }
+
+  @Test
+  void notedGrantUndoesNoLaterWithdrawal() throws IOException {
+    Cluster standby = standby();
+    grant(live, "yard", "none").succeeds();
+    grant(live, "yard", "write").succeeds();
+    try (AdminClient admin = AdminClient.connect(standby.options().withRehearsal(true))) {
+      admin.grant("ferry", new Areas.Grant("yard", Right.NONE)); // No folder notes it.
+    }
+    grant(live, "dock", "none").succeeds();
+    standby.stop();
+    grant(live, "dock", "write").succeeds();
+    grant(live, "dock", "none").succeeds();
+    live.stop();
+    restart(standby);
+
+    keelson("promote", GONE, standby.at()).succeeds();
+
+    assertThat(rightsIn(standby)).doesNotContain("yard", "dock");
+  }
+
+  @Test
   void whatWasWithdrawnInTheRehearsalAloneStaysAway() throws IOException {
     Cluster standby = standby();
     grant(live, "yard", "none").succeeds();

@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Withdrawal;
@@ -14,9 +15,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rights that were taken away, as a cluster's folder notes them beside the revoked names. They
  * outlast the nodes. A line has an area, a group, the last serial that it applies to, and a right.
- * It replaces earlier ones.
+ * It replaces earlier ones. One that ends in "again" is of a grant, and has that grant's serial.
  */
 public final class WithdrawalNotes {
+  private static final String AGAIN = " again";
+
+  private record Line(Withdrawal note, boolean isGrant) {
+    List<String> key() {
+      return List.of(note.area(), note.left().group());
+    }
+  }
+
   private WithdrawalNotes() {}
 
   /** The folders of these databases that the given one or the credentials lead to. */
@@ -38,17 +47,43 @@ public final class WithdrawalNotes {
 
   public static List<Withdrawal> in(ClusterFolder folder) throws IOException {
     Map<List<String>, Withdrawal> last = new LinkedHashMap<>();
+    linesIn(folder).forEach(line -> last.put(line.key(), line.note));
+    return List.copyOf(last.values());
+  }
+
+  /** The rights that were granted again, less what has been taken away since. */
+  public static List<Request.Admin.Grant> grantedAgainIn(ClusterFolder folder) throws IOException {
+    Map<List<String>, Request.Admin.Grant> grants = new LinkedHashMap<>();
+    for (Line line : linesIn(folder)) {
+      Withdrawal note = line.note;
+      Request.Admin.Grant earlier = grants.get(line.key());
+      if (line.isGrant) {
+        grants.put(line.key(), grantOf(note, note.throughSerial()));
+      } else if (earlier != null && note.lowers(earlier.area(), earlier.grant())) {
+        grants.put(line.key(), grantOf(note, earlier.grant().serial()));
+      }
+    }
+    return List.copyOf(grants.values());
+  }
+
+  private static Request.Admin.Grant grantOf(Withdrawal note, long serial) {
+    return new Request.Admin.Grant(
+        note.area(), new Areas.Grant(note.left().group(), note.left().right(), serial));
+  }
+
+  private static List<Line> linesIn(ClusterFolder folder) throws IOException {
+    List<Line> lines = new ArrayList<>();
     for (String line : ClusterFolder.lines(folder.withdrawalsFile())) {
       String[] words = line.split(" ", -1);
-      if (line.matches("\\S+ \\S+ \\d{1,18} (NONE|READ|WRITE)")) {
+      if (line.matches("\\S+ \\S+ \\d{1,18} (NONE|READ|WRITE)(" + AGAIN + ")?")) {
         var left = new Areas.Grant(words[1], Areas.Right.valueOf(words[3]));
-        last.put(
-            List.of(words[0], words[1]), new Withdrawal(words[0], left, Long.parseLong(words[2])));
+        var note = new Withdrawal(words[0], left, Long.parseLong(words[2]));
+        lines.add(new Line(note, line.endsWith(AGAIN)));
       } else if (!line.isBlank()) {
         throw new IOException(folder.withdrawalsFile() + " has a damaged line: " + line);
       }
     }
-    return List.copyOf(last.values());
+    return lines;
   }
 
   public static boolean mention(ClusterFolder folder, String area, String group)
@@ -70,13 +105,23 @@ public final class WithdrawalNotes {
 
   public static void add(ClusterFolder folder, Withdrawal withdrawal) throws IOException {
     if (!in(folder).contains(withdrawal)) {
-      Areas.Grant left = withdrawal.left();
-      PrivateFiles.append(
-          folder.withdrawalsFile(),
-          List.of(
-              "%s %s %s %s"
-                  .formatted(
-                      withdrawal.area(), left.group(), withdrawal.throughSerial(), left.right())));
+      append(folder, withdrawal, "");
     }
+  }
+
+  /** Notes a grant that a live database has just made, for a standby that may miss it. */
+  public static void addGrant(List<ClusterFolder> folders, String area, Areas.Grant grant)
+      throws IOException {
+    for (ClusterFolder folder : folders) {
+      append(folder, new Withdrawal(area, grant, grant.serial()), AGAIN);
+    }
+  }
+
+  private static void append(ClusterFolder folder, Withdrawal note, String end) throws IOException {
+    Areas.Grant left = note.left();
+    PrivateFiles.append(
+        folder.withdrawalsFile(),
+        List.of(
+            "%s %s %s %s%s".formatted(note.area(), left.group(), note.throughSerial(), left.right(), end)));
   }
 }

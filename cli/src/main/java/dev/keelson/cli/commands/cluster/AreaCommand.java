@@ -118,12 +118,16 @@ public final class AreaCommand {
               notes, change, admin); // First, since the main site may be lost before it answers.
         }
         admin.grant(area, change.left());
-        if (isNoted || withdraws) {
-          WithdrawalNotes.add(notes, change, admin);
-        }
         Areas after = admin.describe().scope().areas();
         if (isNoted && !lowers && right != Areas.Right.NONE && !database.rehearsal()) {
           grantedAgain = after;
+          Areas.Grant made = after.named(area).orElseThrow().ownGrantOf(group);
+          if (made.serial() != 0 && made.right() == right) {
+            WithdrawalNotes.addGrant(notes, area, made);
+          }
+        }
+        if (isNoted || withdraws) {
+          WithdrawalNotes.add(notes, change, admin);
         }
         Areas.Right now = after.named(area).orElseThrow().rightOf(group);
         out().printf("The right of %s to %s is now: %s.%n", group, area, wordFor(now));

@@ -31,7 +31,7 @@ final class LostWithdrawals {
 
   /**
    * Gives back the backup's rights that the original has withdrawn and then granted again. Only a
-   * leader is sure that it has not withdrawn them once more.
+   * leader is sure that it has not withdrawn them once more, so its word counts if there is one.
    *
    * @param noted these stand, such as one that was made in the rehearsal alone
    */
@@ -50,6 +50,39 @@ final class LostWithdrawals {
     } catch (KeelsonException e) {
       return; // Before version 0.8 a grant does not say when it was made.
     }
+    grant(due, target, noted, out);
+  }
+
+  /**
+   * The same by the original's notes, which a new restore of the backup would go by too. It leaves
+   * alone a grant that the rehearsal has heard of, since only a later withdrawal can have undone that.
+   */
+  static void grantAgain(
+      List<ClusterFolder> originals, AdminClient target, List<Withdrawal> noted, PrintWriter out)
+      throws IOException {
+    Reply.Described database = target.describe();
+    Areas own = database.scope().areas();
+    Areas missed = Areas.NONE;
+    for (ClusterFolder folder : originals) {
+      for (Request.Admin.Grant one : WithdrawalNotes.grantedAgainIn(folder)) {
+        Areas.Area area = own.named(one.area()).orElse(null);
+        if (area != null && one.grant().serial() > area.lastSerial()) {
+          missed = missed.with(missed.named(area.name()).orElse(area).with(one.grant()));
+        }
+      }
+    }
+    Areas ofBackup;
+    try {
+      ofBackup = missed.isEmpty() ? Areas.NONE : target.rightsAtAny(database.gateways()).restored();
+    } catch (KeelsonException e) {
+      out.println("A right that was granted again may be missing. See `keelson area list`.");
+      return;
+    }
+    grant(own.grantsAgain(ofBackup, missed), target, noted, out);
+  }
+
+  private static void grant(
+      List<Request.Admin.Grant> due, AdminClient target, List<Withdrawal> noted, PrintWriter out) {
     for (Request.Admin.Grant one : due) {
       if (noted.stream().noneMatch(note -> note.lowers(one.area(), one.grant()))) {
         target.grant(one.area(), one.grant());

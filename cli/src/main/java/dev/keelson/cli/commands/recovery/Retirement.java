@@ -269,6 +269,11 @@ final class Retirement {
     for (String leader : rivals.leaders()) {
       LostWithdrawals.grantAgain(leader, admin, rehearsal, noted, out);
     }
+    if (rivals.leaders().isEmpty()) {
+      List<Long> originals = Original.databasesIn(successor.source());
+      LostWithdrawals.grantAgain(
+          WithdrawalNotes.foldersOf(originals, folder, own), rehearsal, noted, out);
+    }
     for (String address : rivals.bestInformed()) {
       LostWithdrawals.follow(address, admin, cluster, rehearsal, out);
     }
