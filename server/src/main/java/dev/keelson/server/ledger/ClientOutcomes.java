@@ -1,5 +1,7 @@
 package dev.keelson.server.ledger;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -25,7 +27,8 @@ public final class ClientOutcomes {
       new Reply.Refused(Reply.Reason.DENIED, "That belongs to another client");
 
   // Past either bound, the client that has gone longest without a commit is forgotten. One that
-  // holds locks is never forgotten, and is counted apart.
+  // holds locks is never forgotten, and is counted apart. While groups have over half of the room,
+  // it is one of theirs.
 
   /**
    * By lane, the last sequence number and its commit number, or 0 if it was fenced.
@@ -82,6 +85,14 @@ public final class ClientOutcomes {
       return sequence == 0 ? 0 : mix(mix(mix(id, lane), sequence), outcomes[2 * lane + 1]);
     }
 
+    boolean isInGroup() {
+      return !group.isEmpty();
+    }
+
+    Owner account() {
+      return Locks.accountOf(new Owner(name, group));
+    }
+
     int lanesAsHolder() {
       return Math.max(lanes(), SequencerLimits.LANES_OF_ANY_HOLDER);
     }
@@ -106,11 +117,19 @@ public final class ClientOutcomes {
   /** The sum of those clients' lanes, which {@code MAX_LANES} bounds in the same way. */
   private int lanes;
 
-  /** The sum of {@code lanesAsHolder()} over the other clients, and of the values below. */
+  /** The groups' part of those two. */
+  private int countedInGroups;
+
+  private int lanesInGroups;
+
+  /** The sum of {@code lanesAsHolder()} over the other clients that are in no group. */
   private long holdersLanes;
 
-  /** That sum by name. No value is 0. */
-  private final Map<String, Long> holdersLanesByName = new HashMap<>();
+  /** The same for those in groups, which take none of that room. */
+  private long holdersLanesInGroups;
+
+  /** Those sums by {@link Locks#accountOf}. No value is 0. */
+  private final Map<Owner, Long> holdersLanesByAccount = new HashMap<>();
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
@@ -200,9 +219,10 @@ public final class ClientOutcomes {
   }
 
   private Reply.@Nullable Refused checkRoom(Client client, int moreLanes) {
-    long ofName = holdersLanesByName.getOrDefault(client.name, 0L);
+    long ofAll = client.isInGroup() ? holdersLanesInGroups : holdersLanes;
+    long ofName = holdersLanesByAccount.getOrDefault(client.account(), 0L);
     return moreLanes > 0
-            && (holdersLanes + moreLanes > SequencerLimits.MAX_HOLDERS_LANES
+            && (ofAll + moreLanes > SequencerLimits.MAX_HOLDERS_LANES
                 || ofName + moreLanes > SequencerLimits.MAX_HOLDERS_LANES_PER_NAME)
         ? new Reply.Refused(
             Reply.Reason.LIMIT, "Too many clients hold locks, or they commit too much at once")
@@ -218,13 +238,13 @@ public final class ClientOutcomes {
     return id.lane() >= 0 && id.lane() < Limits.LANES && id.sequence() > 0;
   }
 
-  void register(Command.Register command) {
+  void register(Command.Register command, FormatVersion version) {
     long client = command.client();
     Client fresh = new Client(client, command.name(), command.group(), command.key());
     checksum += fresh.checksum();
     byRecentUse.put(client, fresh);
-    counted++;
-    forgetOldest();
+    count(fresh, 1);
+    forgetOldest(version);
   }
 
   void setHoldsLocks(long client, boolean holds) {
@@ -244,13 +264,13 @@ public final class ClientOutcomes {
   }
 
   /** Records a transaction's outcome: its commit number, or 0 if it was fenced. */
-  void settle(TxId id, long number) {
+  void settle(TxId id, long number, FormatVersion version) {
     Client client = Objects.requireNonNull(byRecentUse.getAndMoveToLast(id.client()));
     if (id.lane() >= client.lanes()) {
       count(client, -1);
       client.outcomes = Arrays.copyOf(client.outcomes, 2 * (id.lane() + 1));
       count(client, 1);
-      forgetOldest();
+      forgetOldest(version);
     }
     CoreContext.check(
         id.sequence() > client.outcomes[2 * id.lane()], "a transaction is decided once");
@@ -293,11 +313,19 @@ public final class ClientOutcomes {
     return images;
   }
 
-  private void forgetOldest() {
-    for (var oldest = byRecentUse.values().iterator();
-        counted > SequencerLimits.MAX_CLIENTS || lanes > SequencerLimits.MAX_LANES; ) {
+  private void forgetOldest(FormatVersion version) {
+    if (isFull()) {
+      if (version.includes(FormatVersion.V0_8)) {
+        forgetOldest(Client::isInGroup, this::isFullOfGroups);
+      }
+      forgetOldest(_ -> true, this::isFull);
+    }
+  }
+
+  private void forgetOldest(Predicate<Client> among, BooleanSupplier goesOn) {
+    for (var oldest = byRecentUse.values().iterator(); goesOn.getAsBoolean(); ) {
       Client client = oldest.next();
-      if (!client.holdsLocks) {
+      if (!client.holdsLocks && among.test(client)) {
         count(client, -1);
         checksum -= client.checksum();
         oldest.remove();
@@ -305,15 +333,32 @@ public final class ClientOutcomes {
     }
   }
 
+  private boolean isFull() {
+    return counted > SequencerLimits.MAX_CLIENTS || lanes > SequencerLimits.MAX_LANES;
+  }
+
+  private boolean isFullOfGroups() {
+    return (counted > SequencerLimits.MAX_CLIENTS && countedInGroups > SequencerLimits.MAX_CLIENTS / 2)
+        || (lanes > SequencerLimits.MAX_LANES && lanesInGroups > SequencerLimits.MAX_LANES / 2);
+  }
+
   private void count(Client client, int sign) {
     if (client.holdsLocks) {
       long added = (long) sign * client.lanesAsHolder();
-      holdersLanes += added;
-      holdersLanesByName.merge(
-          client.name, added, (held, more) -> held + more == 0 ? null : held + more);
+      if (client.isInGroup()) {
+        holdersLanesInGroups += added;
+      } else {
+        holdersLanes += added;
+      }
+      holdersLanesByAccount.merge(
+          client.account(), added, (held, more) -> held + more == 0 ? null : held + more);
     } else {
       counted += sign;
       lanes += sign * client.lanes();
+      if (client.isInGroup()) {
+        countedInGroups += sign;
+        lanesInGroups += sign * client.lanes();
+      }
     }
   }
 }

@@ -651,7 +651,7 @@ public final class Ledger {
         // A deferred commit stands even if its client has been forgotten meanwhile.
         boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
         if (!isOutline && (!wasDeferred || clients.nameOf(commit.id().client()) != null)) {
-          clients.settle(commit.id(), commitNumber);
+          clients.settle(commit.id(), commitNumber, version());
         }
       }
       case Command.Fence _,
@@ -688,8 +688,8 @@ public final class Ledger {
       case Command.TimeAsked first -> times.onAsked(first);
       case Command.Silent note -> silent.put(note.node(), note);
       case Command.Heard heard -> silent.remove(heard.node());
-      case Command.Fence fence -> clients.settle(fence.id(), 0);
-      case Command.Register register -> clients.register(register);
+      case Command.Fence fence -> clients.settle(fence.id(), 0, version());
+      case Command.Register register -> clients.register(register, version());
       case Command.SetAreas set -> {
         areas = set.areas();
         if (version().includes(FormatVersion.V0_8)) {

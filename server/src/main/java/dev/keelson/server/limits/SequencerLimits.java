@@ -38,11 +38,11 @@ public final class SequencerLimits {
 
   /**
    * A client that holds locks is never forgotten, so its lanes have a bound of their own. Past it,
-   * such a client is refused a further lane, and another client its first lock.
+   * such a client is refused a further lane, and another client its first lock. Groups have as much again.
    */
   public static final int MAX_HOLDERS_LANES = 1 << 22;
 
-  /** One user's clients leave room for other users. */
+  /** One user's or group's clients leave room for others. */
   public static final int MAX_HOLDERS_LANES_PER_NAME = MAX_HOLDERS_LANES / 2;
 
   /** The lanes that each such client counts for at least, and so can always use. */

@@ -63,6 +63,42 @@ class LargeLedgerTest {
   }
 
   @Test
+  void groupsHoldersTakeNoneOfTheOthersRoom() {
+    for (long client = 1; client <= SequencerLimits.MAX_HOLDERS_LANES / Limits.LANES; client++) {
+      ledger.apply(new Command.Register(client, client % 2 == 0 ? "ann" : "bob", "yard", ""));
+      ledger.apply(new Command.Lock(client, 1, ObjectSet.of(128 + client)));
+      ledger.apply(new Command.Fence(new TxId(client, LAST_LANE, 1)));
+    }
+    ledger.apply(new Command.Register(9001, "ann"));
+    ledger.apply(new Command.Register(9002, "cat", "yard", ""));
+
+    for (Ledger copy : List.of(ledger, ledger.copy(), new Ledger(ledger.image()))) {
+      assertThat(copy.locks().checkRoomForHolder(9001)).isNull();
+      assertThat(copy.locks().checkRoomForHolder(9002)).isNotNull();
+    }
+  }
+
+  @Test
+  void groupsClientsMakeTheLedgerForgetNoOutcomeOfTheOthers() {
+    ledger.apply(new Command.Upgrade(FormatVersion.V0_8.folderFormat()));
+    TxId inDoubt = new TxId(1, 0, 1);
+    ledger.apply(new Command.Register(1, "ann"));
+    ledger.apply(new Command.Fence(inDoubt));
+
+    for (long client = 2; client <= SequencerLimits.MAX_CLIENTS + 2; client++) {
+      ledger.apply(new Command.Register(client, "bob", "yard", ""));
+    }
+    for (long busy = 0; busy <= SequencerLimits.MAX_LANES / Limits.LANES; busy++) {
+      long client = 2L * SequencerLimits.MAX_CLIENTS + busy;
+      ledger.apply(new Command.Register(client, "bob", "yard", ""));
+      ledger.apply(new Command.Fence(new TxId(client, LAST_LANE, 1)));
+    }
+
+    assertThat(ledger.clients().outcome(inDoubt)).isEqualTo(new Reply.Fenced());
+    assertThat(ledger.clients().nameOf(2)).isNull();
+  }
+
+  @Test
   void theChecksumFollowsEveryChangeAndIsThatOfARestoredImage() {
     Set<Long> seen = new HashSet<>();
     for (Command command :
