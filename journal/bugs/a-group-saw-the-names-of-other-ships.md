@@ -8,8 +8,10 @@
 
 **Fix for roots.** A group may no longer read the stored buckets. It reads [a page of roots for each area](../decisions/a-group-gets-its-own-roots.md), which gateways derive from them. An earlier fix that cut the buckets themselves lost data, and was undone.
 
-**Fix of the rest.** A group's list of baselines is empty, and one that it asks for by name comes without its author. Views check the present rights at each read.
+**Fix of the rest.** Views check the present rights at each read. A group knows only the baselines whose names begin with one of its areas and a slash, and gets those without their authors. From cluster version 0.8 it is denied any other name, whether or not that exists.
 
-**Cost.** One more volatile read when a view locates an object; not timed. A group can still confirm a baseline's name by guessing it exactly.
+At first a group could ask for any baseline by name, and so confirm a guess. Nothing stored says whom a baseline concerns, so a name that the firm has told and one that is guessed look alike. Going by the commit that it names would share an offer that happens to follow a group's commit. A bound on wrong guesses leaves the first ones, and a field for the area would be new in the ledger, the backups and three APIs.
 
-**Tests.** `AreasTest.groupListsNoBaselines` and `openViewsLoseAWithdrawnArea`. For roots, `groupIsSentNoRootsOfOtherShips`, which was expected to fail, `GroupRootsTest`, and four tests in `AreaGuardsTest` from `storedRootsAndThoseOfOtherAreasAreNeverSent` on.
+**Cost.** One more volatile read when a view locates an object; not timed. A group's program that names a baseline needs its commit number, or a second baseline with such a name.
+
+**Tests.** `AreasTest.groupListsNoBaselines`, `groupKnowsOnlyBaselinesThatAreNamedAfterItsAreas` and `openViewsLoseAWithdrawnArea`. For roots, `groupIsSentNoRootsOfOtherShips`, which was expected to fail, `GroupRootsTest`, and four tests in `AreaGuardsTest` from `storedRootsAndThoseOfOtherAreasAreNeverSent` on.

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Baseline;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.UndoRefusedException;
@@ -247,6 +249,23 @@ class AreasTest extends RestoreFixture {
     firm.history().keep("classified offer");
 
     assertThat(connect(bob).history().baselines()).isEmpty();
+  }
+
+  @Test
+  void groupKnowsOnlyBaselinesThatAreNamedAfterItsAreas() {
+    firm.history().keep("classified offer");
+    firm.history().keep("ferry-2/offer");
+    long shared = firm.history().keep("ferry/revision B").commit();
+    History history = connect(bob).history();
+
+    assertThat(history.baselines()).extracting(Baseline::name).containsExactly("ferry/revision B");
+    assertThat(history.commitOf("ferry/revision B")).isEqualTo(shared);
+    assertThat(history.baseline("ferry/revision C")).isEmpty();
+    for (String guess : List.of("classified offer", "classified bid", "ferry-2/offer")) {
+      assertThatThrownBy(() -> history.baseline(guess))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("Ask for its commit number");
+    }
   }
 
   @Test

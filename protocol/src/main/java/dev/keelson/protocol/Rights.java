@@ -82,6 +82,12 @@ public final class Rights {
     return !isRestricted() || (isIn(writable, page) && !Ids.isRootPage(page));
   }
 
+  /** A baseline belongs to no area, so the firm shares one by naming it "AREA/...". */
+  public boolean mayKnowBaseline(String name) {
+    return !isRestricted()
+        || areas.all().stream().anyMatch(area -> name.startsWith(area.name() + "/"));
+  }
+
   public boolean mayEveryoneRead(int shard) {
     return areas.named(areaOf(shard)).stream()
         .anyMatch(area -> area.ownRightOf(Areas.EVERYONE) != Right.NONE);

@@ -1,9 +1,9 @@
 package dev.keelson.cli.deploy;
 
-import dev.keelson.protocol.Request;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Areas.Withdrawal;
+import dev.keelson.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -122,6 +122,7 @@ public final class WithdrawalNotes {
     PrivateFiles.append(
         folder.withdrawalsFile(),
         List.of(
-            "%s %s %s %s%s".formatted(note.area(), left.group(), note.throughSerial(), left.right(), end)));
+            "%s %s %s %s%s"
+                .formatted(note.area(), left.group(), note.throughSerial(), left.right(), end)));
   }
 }

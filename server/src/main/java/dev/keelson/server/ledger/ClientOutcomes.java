@@ -1,7 +1,5 @@
 package dev.keelson.server.ledger;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -18,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
@@ -338,7 +338,8 @@ public final class ClientOutcomes {
   }
 
   private boolean isFullOfGroups() {
-    return (counted > SequencerLimits.MAX_CLIENTS && countedInGroups > SequencerLimits.MAX_CLIENTS / 2)
+    return (counted > SequencerLimits.MAX_CLIENTS
+            && countedInGroups > SequencerLimits.MAX_CLIENTS / 2)
         || (lanes > SequencerLimits.MAX_LANES && lanesInGroups > SequencerLimits.MAX_LANES / 2);
   }
 

@@ -58,6 +58,12 @@ public final class RequestRights {
                   allocate.area().isEmpty()
                       ? "create objects outside its areas"
                       : "create objects in the area " + allocate.area());
+      // Any answer would tell whether a guess at another ship's name is right.
+      case Request.Baselines(String name) ->
+          name.isEmpty() || !rights.hasOwnRoots() || rights.mayKnowBaseline(name)
+              ? null
+              : denial(
+                  "use a baseline unless its name begins with one of its areas and a slash. Ask for its commit number");
       case Request.Claims(ClaimCall call) -> check(call);
       case Request.Ticketed ticketed -> check(ticketed.change());
       // Their answers are filtered.
@@ -83,7 +89,6 @@ public final class RequestRights {
           Request.Pin _,
           Request.Now _,
           Request.Earliest _,
-          Request.Baselines _,
           Request.Mirrored _,
           Admin.RevokedNodes _ ->
           null;

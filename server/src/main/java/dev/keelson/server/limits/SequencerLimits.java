@@ -38,7 +38,8 @@ public final class SequencerLimits {
 
   /**
    * A client that holds locks is never forgotten, so its lanes have a bound of their own. Past it,
-   * such a client is refused a further lane, and another client its first lock. Groups have as much again.
+   * such a client is refused a further lane, and another client its first lock. Groups have as much
+   * again.
    */
   public static final int MAX_HOLDERS_LANES = 1 << 22;
 

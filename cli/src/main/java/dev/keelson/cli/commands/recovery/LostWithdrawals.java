@@ -55,7 +55,8 @@ final class LostWithdrawals {
 
   /**
    * The same by the original's notes, which a new restore of the backup would go by too. It leaves
-   * alone a grant that the rehearsal has heard of, since only a later withdrawal can have undone that.
+   * alone a grant that the rehearsal has heard of, since only a later withdrawal can have undone
+   * that.
    */
   static void grantAgain(
       List<ClusterFolder> originals, AdminClient target, List<Withdrawal> noted, PrintWriter out)

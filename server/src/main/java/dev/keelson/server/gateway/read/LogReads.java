@@ -6,6 +6,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.TakeOver;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.gateway.session.Session;
@@ -139,19 +140,20 @@ public final class LogReads {
               Reason.OVERLOADED,
               "The upgraded nodes are still finding where the history begins");
       case Request.Earliest _ -> answerEarliest(session, call, kept);
-      case Request.Baselines(String name) ->
-          sessions.answer(
-              session,
-              call,
-              new Reply.Baselines(
-                  kept.baselines().stream()
-                      // A group gets only one whose name it has been told.
-                      .filter(
-                          each ->
-                              name.isEmpty()
-                                  ? !session.link.principal().isRestricted()
-                                  : each.name().equals(name))
-                      .toList()));
+      case Request.Baselines(String name) -> {
+        Rights rights = feed.ledger().rightsOf(session.link.principal().group());
+        sessions.answer(
+            session,
+            call,
+            new Reply.Baselines(
+                kept.baselines().stream()
+                    .filter(
+                        each ->
+                            name.isEmpty()
+                                ? rights.mayKnowBaseline(each.name())
+                                : each.name().equals(name))
+                    .toList()));
+      }
       case Request.Pins _ -> sessions.answer(session, call, listPins(kept));
       default ->
           sessions.refuse(
