@@ -79,6 +79,11 @@ final class TracingPlatform implements Platform {
   }
 
   @Override
+  public boolean mayBeIn(String group) {
+    return real.mayBeIn(group);
+  }
+
+  @Override
   public boolean forcesRarePath() {
     return real.forcesRarePath();
   }
