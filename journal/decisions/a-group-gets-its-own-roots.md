@@ -51,6 +51,11 @@ A cluster of three nodes of 0.7.0 was upgraded under running programs. The group
 An independent model tester then found two faults. I had taken the list of areas beside the cache file for unreleased, and changed its form, so a laptop of 0.7.0 that started offline with 0.8.0 could create nothing. It has the old form again, with one more byte for a group that has its own roots (`AreasFileTest`).
 And a followed query over `roots()` missed a grant, which changes no object. It now runs again when the client's pages of roots change (`GroupRootsTest.followedListOfRootsGainsThoseOfAGrantedArea`), unless it is so large that it polls.
 
+A second one found two more:
+
+- **A lookup passes other areas' pages, which are then in the read set.** Withdrawing one of those areas failed the transaction. All pages of roots have the same versions, so gateways now validate a read of any, and a client checks a withdrawn one on a page that it still has (`withdrawalOfAnAreaThatALookupPassedFailsNoTransaction`).
+- **Many areas took a round trip for each bucket of each,** 12,800 for 200 areas and 100,000 roots, since every area's query was charged the stored bytes. Like queries now share one stored read, which is decoded once, and a lookup fetches its bucket of all areas together (`manyAreasPagesCostTheStoredBucketsBytesOnce`).
+
 ## The first design, which was undone
 
 It is kept as [a diff](a-group-gets-its-own-roots.diff). An independent model tester broke it in two ways, each worse than the leak:

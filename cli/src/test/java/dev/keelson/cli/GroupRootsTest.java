@@ -161,6 +161,32 @@ class GroupRootsTest extends AreaFixture {
   }
 
   @Test
+  void withdrawalOfAnAreaThatALookupPassedFailsNoTransaction() {
+    area("create", "barge");
+    area("grant", "barge", "yard", "read");
+    long other = partIn("ferry", "other").id();
+    long third = partIn("ferry", "third").id();
+    Database yard = connect(yard());
+
+    try (var commits = yard.begin();
+        var catchesUp = yard.begin();
+        var stale = yard.begin()) {
+      commits.put(commits.root("main").orElseThrow(), commits.get(ferry));
+      catchesUp.root("main").orElseThrow();
+      stale.root("main").orElseThrow();
+      stale.put(third, stale.get(third));
+      area("grant", "barge", "yard", "none");
+      yard.read(View::roots);
+
+      commits.commit();
+      catchesUp.put(other, catchesUp.get(ferry));
+      catchesUp.commit();
+      owner.write(tx -> tx.setRoot("main", other));
+      assertThatThrownBy(stale::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
   void editClashesWithAChangeOfTheRootThatItRead() {
     long other = partIn("ferry", "other").id();
     try (ObjectEditingSession session = open(yard()).edit(scratch.resolve("bob.edits"))) {

@@ -20,7 +20,7 @@ public final class Rights {
 
   private final String group;
   private final Areas areas;
-  private final Map<Integer, String> areaByShard = new HashMap<>();
+  private final Map<Integer, Area> areaByShard = new HashMap<>();
   private final BitSet readable = new BitSet();
   private final BitSet writable = new BitSet();
 
@@ -42,7 +42,7 @@ public final class Rights {
     for (Area area : areas.all()) {
       boolean writes = area.rightOf(group) == Right.WRITE;
       for (int shard : area.shards()) {
-        areaByShard.put(shard, area.name());
+        areaByShard.put(shard, area);
         readable.set(shard);
         writable.set(shard, writes);
       }
@@ -103,7 +103,14 @@ public final class Rights {
 
   /** The name of a shard's area, or {@link #NO_AREA} if it has none that the group knows of. */
   public String areaOf(int shard) {
-    return areaByShard.getOrDefault(shard, NO_AREA);
+    Area area = areaByShard.get(shard);
+    return area == null ? NO_AREA : area.name();
+  }
+
+  /** The page of roots of a shard's area, or the stored one if it has none. */
+  long rootPageOf(int shard) {
+    Area area = areaByShard.get(shard);
+    return area == null ? Ids.ROOT_PAGE : RootBuckets.pageOf(area);
   }
 
   /** The first shard from this one on that a restricted group may read, or -1. */

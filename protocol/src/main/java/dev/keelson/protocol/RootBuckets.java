@@ -1,10 +1,11 @@
 package dev.keelson.protocol;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * Named roots hash into the 64 objects of {@link Ids#ROOT_PAGE}. Such a bucket is a format byte and
@@ -64,23 +65,27 @@ public final class RootBuckets {
     return Ids.pageOf(area.opened().getFirst().number(), Ids.ROOT_PAGE);
   }
 
-  /** A stored bucket's value on an area's page. One that is malformed stays so, but is empty. */
-  public static byte[] ofArea(long page, byte[] stored, Rights all) {
-    List<Integer> shards =
-        all.areas()
-            .named(all.areaOf(Ids.shardOfPage(page)))
-            .filter(area -> pageOf(area) == page)
-            .map(Areas.Area::shards)
-            .orElse(List.of());
+  /** A stored bucket's value on each area's page. One that is malformed stays so, but is empty. */
+  public static LongFunction<byte[]> byAreaPage(byte[] stored, Rights all) {
+    Map<String, Long> roots;
     try {
-      Map<String, Long> roots = decode(stored);
-      roots
-          .entrySet()
-          .removeIf(
-              root -> !shards.contains(Ids.shard(root.getValue())) && !isPublic(root.getKey()));
-      return encode(roots);
+      roots = decode(stored);
     } catch (MalformedException e) {
-      return new byte[0];
+      return page -> new byte[0];
     }
+    Map<String, Long> everywhere = new TreeMap<>();
+    Map<Long, Map<String, Long>> byPage = new HashMap<>();
+    roots.forEach(
+        (name, id) ->
+            (isPublic(name)
+                    ? everywhere
+                    : byPage.computeIfAbsent(
+                        all.rootPageOf(Ids.shard(id)), page -> new TreeMap<>()))
+                .put(name, id));
+    return page -> {
+      Map<String, Long> shown = new TreeMap<>(everywhere);
+      shown.putAll(byPage.getOrDefault(page, Map.of()));
+      return encode(shown);
+    };
   }
 }

@@ -9,7 +9,6 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Rights;
-import dev.keelson.protocol.RootBuckets;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
 import java.util.Objects;
@@ -114,13 +113,19 @@ public final class RequestRights {
         check(commit.writes().stream().mapToLong(Write::id), Right.WRITE),
         checkVersionsOf(commit.reads()),
         check(commit.bases().stream().mapToLong(Request.Held::id), Right.READ),
-        check(commit.deferredReads().stream().mapToLong(Request.DeferredRead::id), Right.READ),
+        checkVersionsOf(commit.deferredReads().stream().mapToLong(Request.DeferredRead::id)),
         check(Arrays.stream(commit.wholes()), Right.READ));
   }
 
-  /** The stored buckets have the versions of every area's, so a gateway names them instead. */
+  /**
+   * All pages of roots have the same versions, and a lookup may pass one that is withdrawn later.
+   */
   private @Nullable Refused checkVersionsOf(ObjectSet objects) {
-    return check(objects.without(RootBuckets.STORED), Right.READ);
+    return checkVersionsOf(firstIdsOf(objects));
+  }
+
+  private @Nullable Refused checkVersionsOf(LongStream ids) {
+    return check(ids.filter(id -> !Ids.isRootPage(Ids.page(id))), Right.READ);
   }
 
   private @Nullable Refused check(ClaimCall call) {
@@ -136,10 +141,12 @@ public final class RequestRights {
 
   /** The denial of these objects, or null. */
   public @Nullable Refused check(ObjectSet objects, Right needed) {
-    return check(
-        IntStream.range(0, objects.pageCount())
-            .mapToLong(i -> Ids.of(objects.page(i), Long.numberOfTrailingZeros(objects.mask(i)))),
-        needed);
+    return check(firstIdsOf(objects), needed);
+  }
+
+  private static LongStream firstIdsOf(ObjectSet objects) {
+    return IntStream.range(0, objects.pageCount())
+        .mapToLong(i -> Ids.of(objects.page(i), Long.numberOfTrailingZeros(objects.mask(i))));
   }
 
   private @Nullable Refused check(LongStream ids, Right needed) {

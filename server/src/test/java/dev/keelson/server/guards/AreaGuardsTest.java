@@ -32,6 +32,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -154,6 +155,25 @@ class AreaGuardsTest {
       assertThat(client.changes)
           .anyMatch(one -> one.id() == bucketIn(ship) && one.number() == later);
     }
+  }
+
+  @Test
+  void manyAreasPagesCostTheStoredBucketsBytesOnce() {
+    Map<String, Long> roots = new TreeMap<>(Map.of("ship", ship));
+    for (int i = 0; i < 5000; i++) {
+      roots.put("x".repeat(200) + i, outside);
+    }
+    long number = storeRoots(roots);
+    List<PageQuery> queries = new ArrayList<>();
+    for (int area = 0; area < 12; area++) {
+      long bucket = bucketIn(createIn("area-" + area, Right.READ, "frame"));
+      queries.add(new PageQuery(Ids.page(bucket), Ids.bit(bucket), 0, false));
+    }
+    member.ask(Request.Sync.PLAIN);
+
+    assertThat(member.fetch(number, queries.toArray(PageQuery[]::new)))
+        .hasSize(12)
+        .allMatch(image -> image.versions().getFirst().kind() == Version.Kind.VALUE);
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -461,14 +462,14 @@ public class Attempt extends OnlineView {
         vouched &= findNewer(cached, slots);
       }
       if ((slots & ~vouched) != 0 && !wasEmpty(pageId)) {
-        unknown.addAt(unknown.indexOf(pageId), slots & ~vouched);
+        unknown.addAt(unknown.indexOf(pageToAskAbout(pageId)), slots & ~vouched);
       }
     }
     if (!isKnownStale() && unknown.pageCount() > 0) {
       if (!mayAsk) {
         return false;
       }
-      fetcher.changes(cache, snapshot(), unknown, this::deadline, this::onNewer);
+      fetcher.changes(cache, snapshot(), unknown, this::deadline, this::onNewerAsked);
     }
     if (!isKnownStale() && !suspects.isEmpty()) {
       if (!mayAsk) {
@@ -697,6 +698,26 @@ public class Attempt extends OnlineView {
           }
           return cached.known();
         });
+  }
+
+  /** A lookup may have passed a page of roots that was withdrawn since. All have its versions. */
+  private long pageToAskAbout(long pageId) {
+    Rights rights = cache.rights();
+    return Ids.isRootPage(pageId) && !rights.mayRead(pageId) && !rights.rootPages().isEmpty()
+        ? rights.rootPages().getFirst()
+        : pageId;
+  }
+
+  private void onNewerAsked(Version version) {
+    onNewer(version);
+    if (Ids.isRootPage(Ids.page(version.id())) && version.number() > snapshot()) {
+      for (int i = 0; i < reads.pageCount(); i++) {
+        long id = Ids.of(reads.page(i), Ids.slot(version.id()));
+        if (pageToAskAbout(reads.page(i)) != reads.page(i) && reads.contains(id)) {
+          noteConflict(Version.withheld(id, version.number()));
+        }
+      }
+    }
   }
 
   private void onNewer(Version version) {

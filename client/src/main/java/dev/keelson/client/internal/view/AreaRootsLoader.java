@@ -4,6 +4,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +40,11 @@ public final class AreaRootsLoader implements Session.Participant {
         MissQueries.addTracking(page, null, Ids.ALL_SLOTS, cache.through(), asks);
       }
     }
-    if (!asks.isEmpty()) {
+    for (int from = 0; from < asks.size(); from += Limits.FETCH_PAGES) {
+      List<Ask> some = asks.subList(from, Math.min(asks.size(), from + Limits.FETCH_PAGES));
       session.post(
-          new Request.Fetch(cache.through(), asks.stream().map(Ask::query).toList()),
-          reply -> Fetcher.install(cache, asks, reply));
+          new Request.Fetch(cache.through(), some.stream().map(Ask::query).toList()),
+          reply -> Fetcher.install(cache, some, reply));
     }
   }
 

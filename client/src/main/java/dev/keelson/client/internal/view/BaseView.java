@@ -18,6 +18,7 @@ import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.RootBuckets;
 import java.nio.Buffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -327,9 +328,9 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
         return named.all();
       }
       Map<String, Long> roots = new TreeMap<>();
-      for (long rootPage : cache.rootPages()) {
-        for (int slot = 0; slot < Ids.SLOTS; slot++) {
-          roots.putAll(bucket(Ids.of(rootPage, slot)));
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        for (long bucket : bucketsIn(slot)) {
+          roots.putAll(bucket(bucket));
         }
       }
       return roots;
@@ -344,13 +345,27 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
   }
 
   private @Nullable Long findRoot(String name) {
-    for (long rootPage : cache.rootPages()) {
-      if (findRoot(name, Roots.bucketOf(name, rootPage)) instanceof Long id) {
+    for (long bucket : bucketsIn(Ids.slot(Roots.bucketOf(name)))) {
+      if (findRoot(name, bucket) instanceof Long id) {
         return id;
       }
     }
     return null;
   }
+
+  /** One bucket on each of the client's pages of roots. Those that it lacks come together. */
+  public final long[] bucketsIn(int slot) {
+    List<Long> pages = cache.rootPages();
+    long[] buckets = new long[pages.size()];
+    Arrays.setAll(buckets, i -> Ids.of(pages.get(i), slot));
+    if (buckets.length > 1) {
+      prefetchBuckets(buckets);
+    }
+    return buckets;
+  }
+
+  /** Like {@link #prefetch}, which passes over buckets. */
+  void prefetchBuckets(long[] buckets) {}
 
   protected @Nullable Long findRoot(String name, long bucket) {
     return bucket(bucket).get(name);

@@ -397,6 +397,21 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     prefetch(wanted, all -> all);
   }
 
+  @Override
+  final void prefetchBuckets(long[] buckets) {
+    PageMasks lacking = new PageMasks();
+    for (long id : buckets) {
+      if (!(cache.page(Ids.page(id)) instanceof Page holder
+          && holder.find(Ids.slot(id), snapshot, head)
+          && head.length != Cursor.WITHHELD)) {
+        lacking.add(id);
+      }
+    }
+    if (lacking.pageCount() > 1) {
+      prefetch(lacking);
+    }
+  }
+
   /** The same, but fetches no large value. */
   public final void prefetchVersions(PageMasks wanted) {
     prefetch(wanted, all -> 0);

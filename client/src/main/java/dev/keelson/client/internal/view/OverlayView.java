@@ -146,6 +146,11 @@ public class OverlayView extends BaseView {
   }
 
   @Override
+  final void prefetchBuckets(long[] buckets) {
+    below.prefetchBuckets(buckets);
+  }
+
+  @Override
   public long commitNumber() {
     return below.commitNumber();
   }

@@ -137,6 +137,20 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   }
 
   @Override
+  void prefetchBuckets(long[] buckets) {
+    checkOpen();
+    load(
+        Arrays.stream(buckets)
+            .mapToObj(Ids::page)
+            .filter(page -> !pages.containsKey(page))
+            .toList());
+    long[] large = Arrays.stream(buckets).filter(this::isWithheld).toArray();
+    if (large.length > 0) {
+      loadLarge(large, BATCH_BYTES);
+    }
+  }
+
+  @Override
   public void scan(Visitor visitor) {
     checkOpen();
     new Scan(session, reads.fetcher(), cache, commit).visitAll(visitor);

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway.session;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
@@ -17,12 +18,15 @@ import dev.keelson.server.wire.Principal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,8 +90,7 @@ public final class AreaRoots {
     }
     List<PageQuery> asked = Objects.requireNonNullElse(calls.remove(answer.id()), List.of());
     Translation translation =
-        new Translation(
-            ledger.rightsOf(""), ledger.rightsOf(principal.group()).mayRead(Ids.ROOT_PAGE));
+        new Translation(ledger.rightsOf(""), ledger.rightsOf(principal.group()));
     // A page is tracked from its image on, which follows the answer's changes (I5).
     Answer.Changes changes = answer.changes() == null ? null : translation.of(answer.changes());
     return new Answer(answer.id(), changes, translation.of(answer.reply(), asked));
@@ -95,9 +98,9 @@ public final class AreaRoots {
 
   private Request.Fetch toStored(long call, Request.Fetch fetch) {
     for (PageQuery query : fetch.queries()) {
-      if (isOfArea(query.page())) {
+      if (isOfArea(query.page()) && fetch.queries().size() <= Limits.FETCH_PAGES) {
         calls.put(call, fetch.queries());
-        List<PageQuery> queries = fetch.queries().stream().map(AreaRoots::stored).toList();
+        List<PageQuery> queries = new StoredQueries(fetch.queries()).stored;
         return new Request.Fetch(fetch.snapshot(), queries, fetch.guess(), fetch.orLater());
       }
     }
@@ -149,14 +152,38 @@ public final class AreaRoots {
     return page != Ids.ROOT_PAGE && Ids.isRootPage(page);
   }
 
+  /** A fetch's queries. Like ones for different areas share one, whose bytes they divide. */
+  private static final class StoredQueries {
+    final List<PageQuery> stored = new ArrayList<>();
+
+    /** For each query that was asked, the place of its stored one. */
+    final int[] places;
+
+    StoredQueries(List<PageQuery> asked) {
+      places = new int[asked.size()];
+      Map<PageQuery, Integer> shared = new HashMap<>();
+      Set<List<Object>> served = new HashSet<>();
+      for (int i = 0; i < places.length; i++) {
+        long page = asked.get(i).page();
+        PageQuery query = stored(asked.get(i));
+        boolean shares = isOfArea(page) && served.add(List.of(page, query));
+        places[i] = shares ? shared.computeIfAbsent(query, _ -> stored.size()) : stored.size();
+        if (places[i] == stored.size()) {
+          stored.add(query);
+        }
+      }
+    }
+  }
+
   /** Turns one answer back. */
   private final class Translation {
     private final Rights all;
-    private final boolean keepsStored;
+    private final Rights own;
+    private final IdentityHashMap<byte[], LongFunction<byte[]>> split = new IdentityHashMap<>(0);
 
-    Translation(Rights all, boolean keepsStored) {
+    Translation(Rights all, Rights own) {
       this.all = all;
-      this.keepsStored = keepsStored;
+      this.own = own;
     }
 
     Answer.Changes of(Answer.Changes changes) {
@@ -175,13 +202,7 @@ public final class AreaRoots {
 
     Reply of(Reply reply, List<PageQuery> asked) {
       return switch (reply) {
-        case Reply.Pages(long snapshot, List<PageImage> images)
-            when images.size() == asked.size() ->
-            new Reply.Pages(
-                snapshot,
-                IntStream.range(0, asked.size())
-                    .mapToObj(i -> of(images.get(i), asked.get(i)))
-                    .toList());
+        case Reply.Pages pages when !asked.isEmpty() -> of(pages, asked);
         case Reply.Conflict(List<Version> newer) ->
             new Reply.Conflict(spread(newer, Version::id, asked, this::as));
         case Reply.Granted granted ->
@@ -191,6 +212,18 @@ public final class AreaRoots {
                 spread(granted.deferred(), one -> one.write().id(), asked, this::as));
         default -> reply;
       };
+    }
+
+    /** A client that gives two calls one number may get the stored page, if its rights allow. */
+    private Reply of(Reply.Pages pages, List<PageQuery> asked) {
+      StoredQueries queries = new StoredQueries(asked);
+      return pages.pages().size() != queries.stored.size()
+          ? pages
+          : new Reply.Pages(
+              pages.snapshot(),
+              IntStream.range(0, asked.size())
+                  .mapToObj(i -> of(pages.pages().get(queries.places[i]), asked.get(i)))
+                  .toList());
     }
 
     private PageImage of(PageImage image, PageQuery query) {
@@ -223,11 +256,13 @@ public final class AreaRoots {
       for (T item : items) {
         long id = idOf.applyAsLong(item);
         boolean isBucket = Ids.page(id) == Ids.ROOT_PAGE;
-        if (!isBucket || keepsStored) {
+        if (!isBucket || own.mayRead(Ids.ROOT_PAGE)) {
           shown.add(item);
         }
         for (PageQuery page : isBucket ? pages : List.<PageQuery>of()) {
-          if (isOfArea(page.page()) && (page.mask() & Ids.bit(id)) != 0) {
+          if (isOfArea(page.page())
+              && own.mayRead(page.page())
+              && (page.mask() & Ids.bit(id)) != 0) {
             shown.add(as.apply(Ids.of(page.page(), Ids.slot(id)), item));
           }
         }
@@ -251,7 +286,9 @@ public final class AreaRoots {
     }
 
     private byte[] valueOf(long id, byte[] stored) {
-      return RootBuckets.ofArea(Ids.page(id), stored, all);
+      return split
+          .computeIfAbsent(stored, _ -> RootBuckets.byAreaPage(stored, all))
+          .apply(Ids.page(id));
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,7 +96,7 @@ public final class RootIndex implements CommittedIndex {
   }
 
   private Stream<Long> bucketsOf(long leaf) {
-    return view.cache.rootPages().stream().map(page -> Ids.of(page, Ids.slot(leaf)));
+    return Arrays.stream(view.bucketsIn(Ids.slot(leaf))).boxed();
   }
 
   private int lengthOf(long bucket) {
