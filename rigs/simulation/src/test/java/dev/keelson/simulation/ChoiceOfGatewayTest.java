@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which nodes serve the workstations, when one is slow or there are many. */
 final class ChoiceOfGatewayTest {
@@ -31,6 +32,28 @@ final class ChoiceOfGatewayTest {
 
   private Scene scene;
   private List<User> users;
+  private boolean nodesAreAlike = true;
+
+  @Test
+  void theLeaderIsChosenAndNobodyMovesAsWellAmongUnequalNodes() {
+    nodesAreAlike = false;
+    Scene.onSeeds(
+        8,
+        () -> {
+          aLeaderThatLosesAThirdOfItsTimeHandsOverOnceToANodeThatDoesNot();
+          aLeaderStaysWhileAllNodesLoseAThirdOfTheirTime();
+          nobodyMovesWhileAllNodesAreAsSlow();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A somewhat slower peer raises the median that the node is judged by",
+      withExceptions = AssertionError.class)
+  void workstationsLeaveARobbedNodeAmongUnequalOnes() {
+    nodesAreAlike = false;
+    Scene.onSeeds(60, () -> workstationsLeaveANodeThatLosesAThirdOfItsTimeAndKeepTheirCaches(3));
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 6})
@@ -322,7 +345,9 @@ final class ChoiceOfGatewayTest {
 
   private void startReading(int nodes, int workstations, long longestPauseMicros) {
     scene = new Scene(nodes, 1 << 12);
-    scene.cluster.makeThreadsAlike();
+    if (nodesAreAlike) {
+      scene.cluster.makeThreadsAlike();
+    }
     scene.world.run(25 * SECONDS); // Nodes that have just started are not judged.
     users = IntStream.range(0, workstations).mapToObj(_ -> scene.connectAnywhere()).toList();
     long id = users.getFirst().create(1)[0];
