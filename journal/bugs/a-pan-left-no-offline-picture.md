@@ -8,6 +8,6 @@ An independent model tester panned a viewer with `readRecent` beside a colleague
 
 **Cost.** With a cache file, a pan can take another round trip or two.
 
-**Not covered.** By reading, the background renewal can give a picture up too, until the next refill.
+**Not covered.** The background renewal could give a picture up too. That [is fixed](the-picture-was-given-up-too-soon.md).
 
 **Test.** `WholeCacheTest.aCutJustAfterARecentViewHasFetchedLeavesAWholeViewThatHasIt`.

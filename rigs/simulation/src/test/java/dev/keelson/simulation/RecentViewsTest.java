@@ -125,6 +125,68 @@ final class RecentViewsTest {
   }
 
   @Test
+  void withACacheFileADragDoesNotWaitAndAllStaysReadableOffline(@TempDir Path folder) {
+    long[] others = writer.create(2);
+    long mesh = others[0];
+    long dragged = others[1];
+    User laptop = laptopIn(folder);
+    laptop.call(db -> db.read(view -> view.getMany(part, mesh, dragged)));
+    EditingSession session = laptop.call(Database::edit);
+    laptop.call(_ -> session.readRecent(AGE, view -> view.getMany(part, dragged)));
+
+    for (int step = 0; step < 200; step++) {
+      byte[] value = noise(20_000);
+      writer.call(db -> db.write(tx -> tx.put(mesh, value)));
+      writer.increment(part);
+      scene.world.run(20 * MILLIS);
+      long began = scene.world.nowMicros();
+      laptop.call(
+          _ -> session.writeRecent(AGE, "drag", tx -> tx.modify(dragged, _ -> tx.get(part))));
+      assertThat(scene.world.nowMicros() - began).isLessThan(ROUND_TRIP / 2);
+      laptop.call(_ -> session.offline().getMany(part, mesh, dragged));
+    }
+  }
+
+  @Test
+  void withACacheFileWhatARenewalFetchesLeavesTheRestReadableOffline(@TempDir Path folder) {
+    long mesh = writer.create(1)[0];
+    long[] onEveryShard = writer.create(16); // Plain bytes count as ids only near those seen.
+    User laptop = laptopIn(folder);
+    laptop.call(db -> db.read(view -> view.get(mesh)));
+    laptop.call(db -> db.readRecent(AGE, view -> view.getMany(onEveryShard)));
+
+    for (int step = 0; step < 200; step++) {
+      byte[] value = noise(20_000);
+      writer.call(
+          db ->
+              db.write(
+                  tx -> {
+                    tx.put(mesh, value);
+                    long added = tx.createApart(new byte[1]);
+                    tx.put(part, ByteBuffer.allocate(8).putLong(added).array());
+                  }));
+      scene.world.run(20 * MILLIS);
+      laptop.call(db -> db.readRecent(AGE, view -> view.get(part)));
+      List<byte[]> shown = laptop.call(db -> db.offline().getMany(part, mesh));
+      assertThat(shown).doesNotContainNull();
+    }
+  }
+
+  private User laptopIn(Path folder) {
+    User laptop =
+        scene.connect(
+            scene.followers().getFirst(), options -> options.withCacheFile(folder.resolve("cache")));
+    scene.cluster.moveAway(laptop.workstation, ROUND_TRIP);
+    return laptop;
+  }
+
+  private byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
   void aViewRidesOutAnOutageOnlyForItsAge() {
     viewer.call(this::recentCount);
     scene.world.run(2 * SECONDS);

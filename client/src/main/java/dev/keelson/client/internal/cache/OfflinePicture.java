@@ -53,8 +53,8 @@ public final class OfflinePicture {
   private long saving = NONE;
 
   /**
-   * The last commit at which all was cached that was wanted by then. Its versions are kept too,
-   * since one thread's work may end the picture just before another's is saved.
+   * The last commit at which all was cached that was wanted by then. Its versions are kept too. It
+   * stands in for a picture that a newly wanted object has ended, until the next is whole.
    */
   private long lastFilled = NONE;
 
@@ -109,9 +109,21 @@ public final class OfflinePicture {
     return reaches(number) && indexes.areFollowedTo(whole);
   }
 
-  /** The picture's commit. Without a picture it is the file's, or once online the present. */
+  /**
+   * The picture's commit, or else the last one's unless that would hide own work. Without either it
+   * is the file's, or once online the present.
+   */
   public long number() {
-    return reaches(0) ? whole : loaded >= ownWork ? loaded : cache.through();
+    return reaches(0) ? whole : lastFilled >= ownWork ? lastFilled : unfilledNumber();
+  }
+
+  private long unfilledNumber() {
+    return loaded >= ownWork ? loaded : cache.through();
+  }
+
+  /** For a number from {@link #numberForSave}: whether it had all that was wanted by then. */
+  public boolean isFilledAt(long number) {
+    return reaches(number) || number < unfilledNumber();
   }
 
   /** The commit to save. One from before the latest own work will do from {@code earliest} on. */
@@ -130,7 +142,8 @@ public final class OfflinePicture {
 
   /** Where an offline view starts. A listener that redraws must find the change it was told of. */
   public long numberForView(boolean isOnline) {
-    return isOnline && !reaches(lastReported) ? cache.through() : number();
+    long number = number();
+    return isOnline && number < lastReported ? cache.through() : number;
   }
 
   /**
@@ -245,7 +258,7 @@ public final class OfflinePicture {
   /** A view has read or prefetched up to this version, which an overdue picture must not hide. */
   public void onRead(long number) {
     toReview.addAll(withUnwanted);
-    if (!reaches(overdue)) {
+    if (!reaches(overdue) && lastFilled < Math.max(overdue, ownWork)) {
       onOwnWork(number);
     }
   }

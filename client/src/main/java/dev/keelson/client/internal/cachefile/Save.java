@@ -45,7 +45,7 @@ final class Save {
     stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
     this.picture = picture;
     earliestView = Math.min(cache.picture.earliestView(), picture);
-    isWhole = cache.picture.reaches(picture) || picture < cache.picture.number();
+    isWhole = cache.picture.isFilledAt(picture);
     long agreed = picture == lastPicture ? Long.MAX_VALUE : Math.min(picture, lastPicture);
     isIncremental =
         mayBeIncremental && picture >= lastPicture && cache.picture.touched.areAllKnown();

@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.cache.OfflinePicture;
+import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -27,6 +29,9 @@ public final class RecentSnapshot {
 
   /** A renewal takes up to four round trips, and its snapshot must last until the next one ends. */
   private static final int RENEWALS_AN_AGE = 8;
+
+  /** A renewal waits for the offline picture for so many periods at most. */
+  private static final int PICTURE_PERIODS = 2;
 
   private static final long SHORTEST_PERIOD_NANOS = 100_000_000;
   private static final long LONGEST_PERIOD_NANOS = 1_000_000_000;
@@ -63,6 +68,7 @@ public final class RecentSnapshot {
   private final Session session;
   private final Platform platform;
   private final Fetcher fetcher;
+  private final Refiller refiller;
 
   /** The history that the next four belong to. */
   private Cache cache;
@@ -83,10 +89,11 @@ public final class RecentSnapshot {
 
   private long periodNeededNanos;
 
-  RecentSnapshot(Session session, Fetcher fetcher) {
+  RecentSnapshot(Session session, Fetcher fetcher, Refiller refiller) {
     this.session = session;
     this.platform = session.platform;
     this.fetcher = fetcher;
+    this.refiller = refiller;
     this.cache = session.cache();
   }
 
@@ -116,7 +123,9 @@ public final class RecentSnapshot {
         () -> {
           if (!isCurrent(history)) {
             return false;
-          } else if (standing != null
+          }
+          catchUpByPicture();
+          if (standing != null
               && standing.snapshot >= earliest()
               && standing.asked.nanosUntil(now) < maxAgeNanos) {
             return true;
@@ -162,7 +171,9 @@ public final class RecentSnapshot {
           if (!isCurrent(attempt.cache) || standing == null) {
             attempt.moveTo(attempt.cache.through());
             return;
-          } else if (standing.snapshot < earliest()) {
+          }
+          catchUpByPicture();
+          if (standing.snapshot < earliest()) {
             moveTo(cache.through(), standing.asked);
           }
           attempt.moveTo(standing.snapshot);
@@ -217,6 +228,13 @@ public final class RecentSnapshot {
 
   private long earliest() {
     return Math.max(earliest, Math.max(cache.picture.ownWork(), cache.picture.lastReported()));
+  }
+
+  /** A snapshot that must move on goes no further than the offline picture, if that will do. */
+  private void catchUpByPicture() {
+    if (standing != null && standing.snapshot < earliest() && cache.picture.reaches(earliest())) {
+      moveTo(cache.picture.number(), standing.asked);
+    }
   }
 
   private Moment onReadIndex(Moment asked) {
@@ -299,12 +317,13 @@ public final class RecentSnapshot {
         history, history.views.likelyHotObject(), Request.Sync.NOW, fetcher.newDeadline());
     Attempt next = new Attempt(session, fetcher, history, Attempt.ANY_PRESENT, ObjectSet.EMPTY);
     try {
+      session.runInOrder(() -> { if (isCurrent(history)) { onReadIndex(asked); } });
+      moveToPicture(next);
       PageMasks wanted = new PageMasks();
       long since =
           session.callInOrder(
               () -> {
                 if (isCurrent(history)) {
-                  onReadIndex(asked);
                   shown.addCachedTo(wanted, history);
                 }
                 return standing == null ? next.snapshot() : standing.snapshot;
@@ -318,6 +337,24 @@ public final class RecentSnapshot {
           });
     } finally {
       next.endReading();
+    }
+  }
+
+  /**
+   * With a cache file, waits briefly until the offline picture has come as far. An edit that read
+   * anything newer than that would end the picture, and wait for the next.
+   */
+  private void moveToPicture(Attempt next) {
+    OfflinePicture picture = next.cache.picture;
+    if (picture.isKept()) {
+      long patienceNanos = PICTURE_PERIODS * session.callInOrder(() -> periodNanos);
+      refiller.awaitPicture(next.snapshot(), fetcher.newDeadline().atMost(patienceNanos));
+      session.runInOrder(
+          () -> {
+            if (picture.reaches(next.snapshot())) {
+              next.moveTo(picture.number());
+            }
+          });
     }
   }
 }

@@ -66,7 +66,7 @@ public final class Transactions {
     claims = new ClientClaims(session, registrar, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
-    recent = new RecentSnapshot(session, fetcher);
+    recent = new RecentSnapshot(session, fetcher, refiller);
     runner = new Runner(this);
   }
 

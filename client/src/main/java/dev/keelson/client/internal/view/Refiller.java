@@ -81,7 +81,7 @@ public final class Refiller implements Session.Participant {
   }
 
   /** Like {@link #awaitPicture(Deadline)}, for a picture that reaches this commit. */
-  void awaitPicture(long number, Deadline deadline) {
+  public void awaitPicture(long number, Deadline deadline) {
     if (!session.cache().picture.isKept()) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,42 @@ class WholeCacheTest extends LaptopTest {
         });
     cutOff(db);
     assertThat(showsThePresent(db.offline(), added, MESHES[0], MESHES[7])).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "readRecent", "update", "edit"})
+  void aBodyThatThrowsLeavesAllThatWasReadBefore(String call) {
+    Database db = laptopWithMeshes(LARGE);
+    long before = cluster.model.number;
+    long added = Ids.of(60, 0);
+    change(LARGE, MESHES);
+    set(1, added);
+    cluster.always(Request.Fetch.class, WholeCacheTest::isForMeshes);
+    Function<View, Long> refusal =
+        view -> {
+          throw new IllegalArgumentException("Refused " + value(view, added));
+        };
+    assertThatThrownBy(
+            () -> {
+              switch (call) {
+                case "read" -> db.read(refusal);
+                case "readRecent" -> db.readRecent(Duration.ZERO, refusal);
+                case "update" -> db.update(refusal::apply);
+                default -> db.edit().update("edit", refusal::apply);
+              }
+            })
+        .hasMessage("Refused 1");
+
+    assertThat(showsCommitFrom(before, db.offline(), X, MESHES[0], MESHES[7])).isTrue();
+    cutOff(db);
+    assertThat(showsCommitFrom(before, db.offline(), X, MESHES[0], MESHES[7])).isTrue();
+    db.close();
+    assertThat(afterCrash(file(), view -> showsCommitFrom(before, view, X, MESHES[0]))).isTrue();
+  }
+
+  private static boolean isForMeshes(Incoming fetch) {
+    return ((Request.Fetch) fetch.request())
+        .queries().stream().anyMatch(query -> query.page() == Ids.page(MESHES[0]));
   }
 
   @ParameterizedTest
