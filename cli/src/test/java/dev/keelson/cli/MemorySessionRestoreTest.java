@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import java.util.Arrays;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -162,9 +162,6 @@ class MemorySessionRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A session keeps no values of its displays, so it cannot compare them",
-      withExceptions = ConflictException.class)
   void aPlainPutOfAnObjectThatNobodyChangedIsSavedAfterARestore() {
     session.read(view -> view.get(main));
     replace(original, backup(original));
@@ -174,6 +171,54 @@ class MemorySessionRestoreTest extends RestoreFixture {
     session.write("widen", tx -> tx.overwrite(main, new Pipe(shown.bore + 5)));
     session.save();
     assertThat(bore(main)).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterARestoreAPlainPutClashesOnlyIfAnotherValueWasShown(boolean isInFile) {
+    EditingSession raw = isInFile ? db.raw().edit(scratch.resolve("work")) : session.raw();
+    long[] ids =
+        db.raw()
+            .update(tx -> LongStream.range(0, 9).map(_ -> tx.create(new byte[20_000])).toArray());
+    long unchanged = ids[0];
+    long savedItself = ids[1];
+    long changedBeforeBackup = ids[2];
+    long lostChange = ids[3];
+    long changedAfter = ids[4];
+    long shownOtherwiseAfter = ids[5];
+    long givenOtherwiseAfter = ids[6];
+    long redrawn = ids[7];
+    long deletedUnread = ids[8];
+    raw.read(view -> view.getMany(ids));
+    raw.write("own", tx -> tx.modify(savedItself, _ -> VALUE));
+    raw.save();
+    set(changedBeforeBackup, VALUE);
+    Path backup = backup(original);
+    set(lostChange, VALUE);
+    raw.read(view -> view.get(lostChange));
+    raw.close();
+    replace(original, backup);
+    List.of(changedAfter, shownOtherwiseAfter, givenOtherwiseAfter).forEach(id -> set(id, VALUE));
+
+    EditingSession after = isInFile ? db.raw().edit(scratch.resolve("work")) : raw;
+    after.read(view -> view.getMany(shownOtherwiseAfter, redrawn));
+    after.update("look", tx -> tx.get(givenOtherwiseAfter));
+    after.discard(after.edits().getFirst());
+    List.of(shownOtherwiseAfter, givenOtherwiseAfter).forEach(id -> set(id, new byte[20_000]));
+    for (long id : Arrays.copyOf(ids, 8)) {
+      after.write("put", tx -> tx.put(id, Arrays.copyOf(tx.get(id), 42)));
+    }
+    after.write("delete", tx -> tx.delete(deletedUnread));
+
+    assertThat(after.clashes())
+        .extracting(Clash::id)
+        .doesNotContain(unchanged, savedItself, redrawn)
+        .containsExactly(
+            changedBeforeBackup, lostChange, changedAfter, shownOtherwiseAfter, givenOtherwiseAfter);
+  }
+
+  private void set(long id, byte[] value) {
+    db.raw().write(tx -> tx.overwrite(id, value));
   }
 
   @Test

@@ -816,9 +816,6 @@ class SecondSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A session keeps no values of its displays, so it cannot compare them",
-      withExceptions = ConflictException.class)
   void aPlainPutOfAnObjectThatNobodyChangedIsSavedAfterATakeOver() {
     addSecondSite();
     long other = ann.create(1)[0];

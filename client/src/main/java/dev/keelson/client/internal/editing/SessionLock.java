@@ -167,6 +167,7 @@ final class SessionLock {
   /** Has the cache make room for what the session now holds. */
   private void unlock() {
     try {
+      state.shownValues.digestNew();
       memory.set(state.heapBytes());
       shared.session.runInOrder(() -> shared.session.cache().store.trim());
     } finally {

@@ -207,7 +207,7 @@ final class SessionRebase {
     return next;
   }
 
-  /** An object that was shown counts as changed since, unless a read of that version is current. */
+  /** An object that was shown counts as changed since, unless a read of that version is current, or until {@link ShownValues} finds it equal. */
   void rebaseDisplay(EditLog next) {
     state.shownVersions.date(old);
     Step.Versions shown = state.shownVersions.takeChanges(true);
@@ -230,7 +230,7 @@ final class SessionRebase {
     // A sight from before the restore stays older than every change, also once it is forgotten.
     long earliest = shown.hasForgotten() || LongStream.of(numbers).anyMatch(n -> n == 0) ? 0 : now;
     state.shownVersions.load(
-        new Step.Versions(shown.ids(), numbers, earliest, shown.hasForgotten()));
+        Step.Versions.of(shown.ids(), numbers, shown.digests(), earliest, shown.hasForgotten()));
 
     List<Step.ShownRange> ranges = state.shownEntries.takeChanges(true);
     state.shownEntries.clear();

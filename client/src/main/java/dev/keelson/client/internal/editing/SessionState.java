@@ -37,7 +37,8 @@ final class SessionState {
 
   final TakenIds takenIds = new TakenIds(this);
 
-  final ShownVersions shownVersions = new ShownVersions();
+  final ShownVersions shownVersions = ShownVersions.withDigests();
+  final ShownValues shownValues = new ShownValues(this);
   final ShownEntries shownEntries = new ShownEntries();
 
   final SpareIds spareIds = new SpareIds(this);

@@ -189,8 +189,29 @@ public record Step(
         new Shown(new Versions(new long[0], new long[0], Long.MAX_VALUE, false), List.of());
   }
 
-  /** See {@code ShownVersions}. */
-  public record Versions(long[] ids, long[] numbers, long earliest, boolean hasForgotten) {}
+  /**
+   * See {@code ShownVersions}.
+   *
+   * @param numbers a version for each id, and then perhaps a digest for each. Release 0.7.0 ignores
+   *     those, whereas a new field would keep it from opening the file
+   */
+  public record Versions(long[] ids, long[] numbers, long earliest, boolean hasForgotten) {
+    public static Versions of(
+        long[] ids, long[] versions, long[] digests, long earliest, boolean hasForgotten) {
+      long[] numbers = Arrays.copyOf(versions, versions.length + digests.length);
+      System.arraycopy(digests, 0, numbers, versions.length, digests.length);
+      return new Versions(ids, numbers, earliest, hasForgotten);
+    }
+
+    public long[] digests() {
+      return Arrays.copyOfRange(numbers, ids.length, numbers.length);
+    }
+
+    /** That of the n-th id's value, or 0. */
+    public long digest(int n) {
+      return ids.length + n < numbers.length ? numbers[ids.length + n] : 0;
+    }
+  }
 
   /** See {@code ShownEntries}. */
   public record ShownRange(

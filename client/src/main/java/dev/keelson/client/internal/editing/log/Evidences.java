@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Notes the committed values that a stored edit rests on, which the history will not keep. */
 public final class Evidences {
-  static final long UNKNOWN = 0;
+  public static final long UNKNOWN = 0;
   private static final long ABSENT = 1;
 
   private Evidences() {}

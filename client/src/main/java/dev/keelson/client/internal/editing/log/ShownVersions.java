@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing.log;
 
+import java.util.ArrayList;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Past its bound it forgets the pages that were shown longest ago. From then on, any object that
  * it does not know counts as shown by the first display, which can only add clashes.
+ *
+ * <p>While it has room, it also keeps a digest for each object that it has shown in one version
+ * only. In another history such an object counts as shown at 0, until an equal value is found there.
  */
 public final class ShownVersions {
   /**
@@ -47,6 +51,13 @@ public final class ShownVersions {
     }
   }
 
+  /**
+   * A version whose digest is wanted.
+   *
+   * @param history tells the history in which that number counts
+   */
+  public record Sight(long id, long version, Object history) {}
+
   private interface Note {
     void put(long id, long version);
   }
@@ -56,6 +67,11 @@ public final class ShownVersions {
 
   /** The latest version of each object that has been shown in several. */
   private final Map<Long, Long> later = new HashMap<>();
+
+  private final ShownDigests digests = new ShownDigests();
+
+  /** The objects whose last shown versions are still to be digested. Null if it keeps no digests. */
+  private @Nullable SequencedMap<Long, Long> undigested;
 
   private OwnSaves ownSaves = new OwnSaves();
   private long bytes;
@@ -78,13 +94,20 @@ public final class ShownVersions {
     this.mostBytes = mostBytes;
   }
 
+  /** The table of a session, which keeps digests, unlike that of a single display. */
+  public static ShownVersions withDigests() {
+    ShownVersions table = new ShownVersions();
+    table.undigested = new LinkedHashMap<>();
+    return table;
+  }
+
   /** No version that was shown is later than this. */
   public synchronized long newest() {
     return hasForgotten ? Long.MAX_VALUE : newest;
   }
 
   public synchronized long bytes() {
-    return bytes + (long) LATER_BYTES * later.size();
+    return bytes + (long) LATER_BYTES * later.size() + digests.bytes();
   }
 
   /** Any version after this number is a colleague's change since the object was first shown. */
@@ -132,6 +155,7 @@ public final class ShownVersions {
       newest = Math.max(newest, version);
       earliest = Math.min(earliest, currentAt);
       set(id, 0, last(id));
+      setDigest(id, Evidences.UNKNOWN);
     } else {
       put(id, version, currentAt);
     }
@@ -148,12 +172,11 @@ public final class ShownVersions {
     }
     int index = page.indexOf(Ids.bit(id));
     boolean isNew = (page.slots & Ids.bit(id)) == 0;
-    Long lastBefore = last > first ? later.put(id, last) : later.remove(id);
-    if (unstored != null
-        && (isNew
-            || page.numbers[index] != first
-            || (lastBefore == null ? first : lastBefore) != last)) {
-      unstored.add(Ids.page(id));
+    Long laterBefore = last > first ? later.put(id, last) : later.remove(id);
+    long lastBefore = isNew ? -1 : laterBefore == null ? page.numbers[index] : laterBefore;
+    if (isNew || page.numbers[index] != first || lastBefore != last) {
+      noteUnstored(id);
+      onChanged(id, first, last, lastBefore);
     }
     if (isNew) {
       int size = Long.bitCount(page.slots);
@@ -165,6 +188,80 @@ public final class ShownVersions {
     }
     page.numbers[index] = first;
     bytes += page.bytes();
+    shrink();
+  }
+
+  /** The first version that is shown in another history is compared with the digest. */
+  private void onChanged(long id, long first, long last, long lastBefore) {
+    boolean isCompared = first == 0 && lastBefore == 0 && digests.of(id) != Evidences.UNKNOWN;
+    if (!isCompared) {
+      digests.put(id, Evidences.UNKNOWN);
+    }
+    if (undigested != null && last > 0 && (isCompared || first == last)) {
+      undigested.merge(Ids.page(id), Ids.bit(id), (one, other) -> one | other);
+    }
+  }
+
+  /** The next page's versions that want a digest, or none. */
+  public synchronized List<Sight> takeUndigested() {
+    List<Sight> sights = new ArrayList<>();
+    if (undigested != null && undigested.pollFirstEntry() instanceof Map.Entry<Long, Long> page) {
+      for (long rest = page.getValue(); rest != 0; rest &= rest - 1) {
+        long id = Ids.of(page.getKey(), Long.numberOfTrailingZeros(rest));
+        sights.add(new Sight(id, last(id), ownSaves.history));
+      }
+    }
+    return sights;
+  }
+
+  /** Null unless a digest from an earlier history waits to be compared with this version. */
+  public synchronized @Nullable Sight toCompare(long id, long version) {
+    return version > 0 && digests.of(id) != Evidences.UNKNOWN && of(id).orElse(-1) == 0
+        ? new Sight(id, version, ownSaves.history)
+        : null;
+  }
+
+  /** Keeps a version's digest, or compares it with the one from an earlier history. */
+  public synchronized void onDigest(Sight sight, long digest) {
+    long id = sight.id;
+    if (undigested == null || !sight.history.equals(ownSaves.history) || pageWith(id) == null) {
+      return;
+    }
+    long first = of(id).orElseThrow();
+    long last = last(id);
+    if (first == sight.version && last == first) {
+      setDigest(id, digest);
+    } else if (first == 0) {
+      boolean isSame =
+          digest != Evidences.UNKNOWN
+              && digest == digests.of(id)
+              && (last == 0 || last == sight.version);
+      if (isSame) {
+        set(id, sight.version, sight.version);
+      }
+      setDigest(id, isSame ? digest : Evidences.UNKNOWN);
+    }
+  }
+
+  private void setDigest(long id, long digest) {
+    if (undigested == null || digests.put(id, digest)) { // The file may have one that was dropped here.
+      noteUnstored(id);
+      shrink();
+    }
+  }
+
+  private void noteUnstored(long id) {
+    if (unstored != null) {
+      unstored.add(Ids.page(id));
+    }
+  }
+
+  /** The digests go before any version does. */
+  private void shrink() {
+    if (bytes() > mostBytes) {
+      digests.clear();
+      undigested = null;
+    }
     while (bytes() > mostBytes) {
       Map.Entry<Long, Page> oldest = pages.pollFirstEntry();
       bytes -= oldest.getValue().bytes();
@@ -276,6 +373,7 @@ public final class ShownVersions {
   public synchronized Step.Versions takeChanges(boolean all) {
     LongStream.Builder ids = LongStream.builder();
     LongStream.Builder numbers = LongStream.builder();
+    LongStream.Builder values = LongStream.builder();
     for (long pageId : List.copyOf(all ? pages.keySet() : Objects.requireNonNull(unstored))) {
       Page page = Objects.requireNonNull(pages.get(pageId));
       int index = 0;
@@ -284,14 +382,16 @@ public final class ShownVersions {
         if (later.get(id) instanceof Long last) {
           ids.add(id);
           numbers.add(last);
+          values.add(Evidences.UNKNOWN);
         }
         ids.add(id);
         numbers.add(page.numbers[index++]);
+        values.add(later.containsKey(id) ? Evidences.UNKNOWN : digests.of(id));
       }
     }
     trackChanges();
-    return new Step.Versions(
-        ids.build().toArray(), numbers.build().toArray(), earliest, hasForgotten);
+    return Step.Versions.of(
+        ids.build().toArray(), numbers.build().toArray(), digests.bytes() == 0 ? new long[0] : values.build().toArray(), earliest, hasForgotten);
   }
 
   public synchronized void load(Step.Versions stored) {
@@ -304,13 +404,18 @@ public final class ShownVersions {
             id,
             stored.numbers()[i],
             stored.numbers()[i > 0 && stored.ids()[i - 1] == id ? i - 1 : i]);
+        setDigest(id, stored.digest(i));
       }
+    }
+    if (undigested != null) {
+      undigested.clear(); // The numbers may be of another history than the cache's.
     }
   }
 
   public synchronized void clear() {
     pages.clear();
     later.clear();
+    digests.clear();
     ownSaves = new OwnSaves();
     bytes = 0;
     newest = 0;
