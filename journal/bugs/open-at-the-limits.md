@@ -35,12 +35,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## A snapshot fetches changed objects many times over
 
-**Found by** an independent model tester, in a recorded run. One `getMany` received 5,325 bytes for each object of 60, in a cache of 900 kB.
-
-**Cause.** Versions that are no longer heads go to `OldCopies`, which has an eighth of the cache. `Hint.fetchAgain` fetches up to 2 MiB at each miss and counts on the view to hold it, but `HeldPages` holds no old copies. So the batch evicts itself.
-
-**Test.** `CacheCostsTest.aSnapshotFetchesChangedObjectsOnceIntoASmallCache` counts over 13,000 bytes for each. Its control has a large cache, and passes.
-The first draft passed with a still smaller cache, probably because the new versions did not fit. So the test tries three sizes.
+[Fixed.](a-snapshot-fetched-changed-objects-many-times.md)
 
 ## The commit time and the conflicts hide contention
 

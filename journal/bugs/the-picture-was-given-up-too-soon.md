@@ -17,6 +17,8 @@ And the recent snapshot follows the picture: a renewal waits for that, for two p
 
 **Not kept.** Marking what a renewal is about to fetch as needed only by later pictures. It covered the first row alone, and took a second table.
 
+**What stays.** The redrawing program still failed after 4 of 20 cuts, when its offline query named a member that no view had shown yet. A picture fetches no objects for new entries, as `Database.offline` says. Counting only the members that had been shown, none of 20 failed. The other three programs pass.
+
 **Cost.** With a cache file, a viewer fetches the changes of all cached objects at each renewal, up to ten times a second, where it fetched those not displayed once a second.
 If the link is cut before the next picture is whole, the object that was read last is unavailable, in place of those that colleagues have changed.
 

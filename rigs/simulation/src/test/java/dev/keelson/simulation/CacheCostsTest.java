@@ -1,5 +1,10 @@
 package dev.keelson.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.keelson.client.ClientStats;
+import java.util.SplittableRandom;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Decoder;
@@ -14,7 +19,6 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A workstation's cache does not decode, fetch or save the same thing again and again. */
 final class CacheCostsTest {
@@ -79,7 +83,6 @@ final class CacheCostsTest {
 
   /** The new versions fit these caches, and the old ones do not fit their share. */
   @Test
-  @ExpectedToFail(withExceptions = FetchedAgain.class)
   void aSnapshotFetchesChangedObjectsOnceIntoASmallCache() {
     for (long cacheBytes : new long[] {500_000, 400_000, 300_000}) {
       long bytes = bytesForEachChangedObject(cacheBytes);
@@ -87,6 +90,48 @@ final class CacheCostsTest {
         throw new FetchedAgain(bytes);
       }
     }
+  }
+
+  /** The old versions exceed both their share of the cache and what a view holds itself. */
+  @ParameterizedTest
+  @CsvSource({"20000, 500, 32, false", "20000, 500, 32, true", "2500, 4000, 32, true", "400, 30000, 32, true", "20000, 500, 2, false"})
+  void aSnapshotFetchesALargeBatchOfChangedObjectsAboutOnce(
+      int count, int bytes, int cacheMebibytes, boolean prefetches) {
+    long[] ids = create(count, 1);
+    fillWithNoise(ids, bytes, 1);
+    User user = scene.connect(scene.leader(), options -> options.withCacheBytes((long) cacheMebibytes << 20));
+    Snapshot snapshot = user.call(db -> db.snapshot());
+    fillWithNoise(ids, bytes, 2);
+    user.call(db -> db.read(view -> view.getMany(ids)));
+    ClientStats before = user.call(db -> db.stats());
+
+    List<byte[]> values =
+        user.call(
+            _ -> {
+              if (prefetches) {
+                snapshot.prefetch(ids);
+                return LongStream.of(ids).mapToObj(snapshot::get).toList();
+              }
+              return snapshot.getMany(ids);
+            });
+
+    for (int i = 0; i < ids.length; i++) {
+      assertThat(Arrays.equals(values.get(i), noise(ids[i], bytes, 1))).isTrue();
+    }
+    ClientStats after = user.call(db -> db.stats());
+    assertThat(after.bytesReceived() - before.bytesReceived()).isLessThan(2L * count * bytes);
+    assertThat(after.fetchWaits() - before.fetchWaits()).isLessThan(500);
+  }
+
+  private void fillWithNoise(long[] ids, int bytes, int seed) {
+    colleague.call(
+        db -> db.write(tx -> LongStream.of(ids).forEach(id -> tx.put(id, noise(id, bytes, seed)))));
+  }
+
+  private static byte[] noise(long id, int bytes, int seed) {
+    byte[] value = new byte[bytes];
+    new SplittableRandom(3 * id + seed).nextBytes(value);
+    return value;
   }
 
   /** Each commit replaces all objects by new ones, so the database stays the same size. */

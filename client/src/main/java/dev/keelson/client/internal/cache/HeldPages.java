@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class HeldPages {
   public static final long MAX_BYTES = 4 << 20;
 
+  public final HeldCopies copies;
+
   private final Account account;
   private final ArrayPool pool;
 
@@ -26,6 +28,7 @@ public final class HeldPages {
   HeldPages(Account account, ArrayPool pool) {
     this.account = account;
     this.pool = pool;
+    copies = new HeldCopies(account);
   }
 
   /** Has a cached page come here if it is evicted. */
@@ -39,6 +42,7 @@ public final class HeldPages {
 
   public void close() {
     closed = true;
+    copies.close();
     if (pages != null) {
       pages.values().forEach(this::release);
       pages = null;

@@ -38,7 +38,7 @@ final class OldCopies {
 
   private record Entry(long id, Copy copy, long until) {
     long weight() {
-      return OVERHEAD_BYTES + copy.weight();
+      return weightOf(copy);
     }
   }
 
@@ -58,6 +58,10 @@ final class OldCopies {
   OldCopies(Needs needs, Losses onLost) {
     this.needs = needs;
     this.onLost = onLost;
+  }
+
+  static long weightOf(Copy copy) {
+    return OVERHEAD_BYTES + copy.weight();
   }
 
   /** Keeps a copy that is current from its own number through {@code until}, if it is needed. */

@@ -80,6 +80,11 @@ public final class PageCache {
     return budget.room() - budgetBytes / POOL_SHARE - bytes() + yielding;
   }
 
+  /** The room that the old versions of all views share. */
+  public long oldCopiesRoom() {
+    return budgetBytes / OLD_COPIES_SHARE;
+  }
+
   /** Whether a page of the cache file would displace nothing but decoded values. */
   public boolean savedPageFits(long bytes) {
     return bytes() - eviction.decodedBytes() + pool.bytes() + bytes <= budget.room();
@@ -122,7 +127,7 @@ public final class PageCache {
   /** Gets back within the budget. */
   public void trim() {
     picture.review();
-    oldCopies.shrinkTo(budgetBytes / OLD_COPIES_SHARE);
+    oldCopies.shrinkTo(oldCopiesRoom());
     if (bytes() - eviction.decodedBytes() > budget.room() - budgetBytes / LAST_ROOM_SHARE) {
       granularity.onShortOfRoom();
     }

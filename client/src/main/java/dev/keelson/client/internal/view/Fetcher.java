@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.ahead.ReadAhead;
 import dev.keelson.client.internal.ahead.ReadAhead.Companions;
@@ -246,7 +247,7 @@ public final class Fetcher {
    * Caches these objects' values: first their versions, then what is stale, then what is large.
    *
    * @param isSparse whether the rest of their pages is known to be of no use
-   * @param onArrival is given each page as it arrives, under the client's lock
+   * @param held gets what arrives, in case the cache does not keep it
    * @param largeValues tells how many of the large values that are left may come now. With 0 it
    *     ends
    * @return those of them that were not cached
@@ -256,11 +257,12 @@ public final class Fetcher {
       long snapshot,
       PageMasks wanted,
       boolean isSparse,
-      Consumer<Page> onArrival,
+      HeldPages held,
       IntUnaryOperator largeValues,
       Supplier<Deadline> deadlines) {
     cache.unloaded.loadAll(wanted);
     PageMasks missed = new PageMasks();
+    PageMasks oldValues = new PageMasks(); // None is fetched again, even if it has not been kept.
     List<Ask> missQueries = new ArrayList<>();
     session.runInOrder(
         () -> {
@@ -273,6 +275,11 @@ public final class Fetcher {
                   MissQueries.unknown(page, slots)
                       | MissQueries.withoutValues(cache, page, snapshot, slots, true);
             }
+            long isHeld = held.copies.among(wanted.page(i), slots, snapshot);
+            if (isHeld != 0) {
+              oldValues.addAt(oldValues.indexOf(wanted.page(i)), isHeld);
+              slots &= ~isHeld;
+            }
             if (slots != 0) {
               missed.addAt(missed.indexOf(wanted.page(i)), slots);
               readAhead.onPrefetch(wanted.page(i));
@@ -283,11 +290,21 @@ public final class Fetcher {
     if (missed.pageCount() == 0) {
       return missed;
     }
+    ObjectSet asked = wanted.toSet();
+    Consumer<Page> onArrival =
+        page -> {
+          held.claim(page);
+          long slots = asked.maskOf(page.id) & ~oldValues.maskOf(page.id);
+          long taken = held.copies.takeFrom(cache, page, slots, snapshot);
+          if (taken != 0) {
+            oldValues.addAt(oldValues.indexOf(page.id), taken);
+          }
+        };
     fetchAll(
         cache, snapshot, missQueries, FetchBatching.OBJECTS, deadlines, onArrival, image -> {});
-    List<Ask> together = missingValues(cache, snapshot, wanted, false);
+    List<Ask> together = missingValues(cache, snapshot, wanted, oldValues, false);
     fetchAll(cache, snapshot, together, FetchBatching.PARTS, deadlines, onArrival, image -> {});
-    List<Ask> alone = missingValues(cache, snapshot, wanted, true);
+    List<Ask> alone = missingValues(cache, snapshot, wanted, oldValues, true);
     while (!alone.isEmpty()) {
       int count = largeValues.applyAsInt(alone.size());
       fetchEach(cache, snapshot, alone.subList(0, count), deadlines, onArrival);
@@ -452,8 +469,8 @@ public final class Fetcher {
     return copy == null ? null : new Found(copy, page, waited);
   }
 
-  private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
-    return session.callInOrder(() -> MissQueries.forValues(cache, snapshot, wanted, alone));
+  private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, PageMasks except, boolean alone) {
+    return session.callInOrder(() -> MissQueries.forValues(cache, snapshot, wanted, except, alone));
   }
 
   /**

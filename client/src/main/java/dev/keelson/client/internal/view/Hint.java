@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import java.util.function.LongSupplier;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -39,6 +40,7 @@ final class Hint {
 
   private final Cache cache;
   private final long[] ids;
+  private final LongSupplier oldBytes;
 
   /** How much may come at once, if the cache has less free room than that. */
   private final long limitBytes;
@@ -63,7 +65,11 @@ final class Hint {
   private int admitted;
   private boolean cutShort;
 
-  Hint(Cache cache, long[] ids, long limitBytes) {
+  /**
+   * @param oldBytes counts the replaced versions that the view has fetched
+   */
+  Hint(Cache cache, long[] ids, long limitBytes, LongSupplier oldBytes) {
+    this.oldBytes = oldBytes;
     this.cache = cache;
     this.ids = ids;
     this.limitBytes = limitBytes;
@@ -127,10 +133,17 @@ final class Hint {
     stopAtBytes = cache.updates.arrivedBytes() + Math.max(limitBytes, cache.store.freeBytes());
     admitted = 0;
     cutShort = false;
+    long oldBefore = oldBytes.getAsLong();
+    long oldRoom = Math.max(AGAIN_BYTES, cache.store.oldCopiesRoom() / 2);
     for (from = first; from < ids.length; from = to) {
       long room = stopAtBytes - cache.updates.arrivedBytes();
-      if (from > first && room < limitBytes / LAST_STRETCH_SHARE) {
-        takeStretch(limitBytes, Integer.MAX_VALUE);
+      long least = limitBytes;
+      if (oldBytes.getAsLong() > 0) { // Replaced versions get only a share of the cache.
+        room = Math.min(room, oldRoom - (oldBytes.getAsLong() - oldBefore));
+        least = Math.min(least, oldRoom);
+      }
+      if (from > first && room < least / LAST_STRETCH_SHARE) {
+        takeStretch(least, Integer.MAX_VALUE);
         return true;
       }
       long assumed = takeStretch(room, Integer.MAX_VALUE);
@@ -147,7 +160,7 @@ final class Hint {
         return true;
       }
     }
-    return false;
+    return oldBytes.getAsLong() - oldBefore > oldRoom; // Then some will be missed.
   }
 
   /**

@@ -234,7 +234,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       loadUncached(batch, id);
       return;
     }
-    if (unfinished instanceof Hint hint && !isKept(id, need)) {
+    if (unfinished instanceof Hint hint && !isKept(id, need) && !hasOldCopy(id)) {
       unfinished = hint.onMiss(id, stretch -> prefetch(stretch, hint::admit)) ? hint : null;
     }
     if (isKept(id, need)) {
@@ -299,13 +299,31 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     page = heldPage(Ids.page(id));
     if (isCached(id, need)) {
       return true;
-    } else if (refetched.find(id, snapshot) instanceof Copy copy
+    } else if (keptCopy(id) instanceof Copy copy
         && !(need == Need.VALUE && copy.isWithheld())) {
       page = null;
       at.pointAt(copy);
       return true;
     }
     return false;
+  }
+
+  private @Nullable Copy keptCopy(long id) {
+    HeldPages own = held;
+    Copy copy = refetched.find(id, snapshot);
+    return copy != null || own == null || own.copies.arrivedBytes() == 0
+        ? copy
+        : session.<@Nullable Copy>callInOrder(() -> own.copies.find(id, snapshot));
+  }
+
+  private long oldArrivedBytes() {
+    return held == null ? 0 : held.copies.arrivedBytes();
+  }
+
+  /** Whether the cache has a replaced version, with its value, that the page at hand lacks. */
+  private boolean hasOldCopy(long id) {
+    return session.callInOrder(
+        () -> cache.find(id, snapshot) instanceof Copy copy && !copy.isWithheld());
   }
 
   private @Nullable Page heldPage(long id) {
@@ -422,7 +440,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     if (isOffline()) {
       return;
     }
-    Hint hint = new Hint(cache, ids, limitBytes);
+    Hint hint = new Hint(cache, ids, limitBytes, this::oldArrivedBytes);
     if (hint.start(stretch -> prefetch(stretch, hint::admit))) {
       unfinished = hint;
     }
@@ -457,7 +475,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {
     PageMasks lacking =
         fetcher.prefetch(
-            cache, snapshot, wanted, at.isSparse, held()::claim, largeValues, this::deadline);
+            cache, snapshot, wanted, at.isSparse, held(), largeValues, this::deadline);
     if (cache.picture.isKept()) {
       session.runInOrder(() -> notePrefetched(wanted));
     }

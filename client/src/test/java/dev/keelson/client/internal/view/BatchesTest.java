@@ -68,7 +68,7 @@ class BatchesTest extends ScriptedTest {
     Cache cache = ((Client) db).session.cache();
     cache.budget.viewValues.add(1 << 20);
     assertThat(cache.store.freeBytes()).isNegative();
-    new Hint(cache, new long[] {X, Y}, -1)
+    new Hint(cache, new long[] {X, Y}, -1, () -> 0)
         .start(stretch -> assertThat(stretch.size()).isPositive());
   }
 
