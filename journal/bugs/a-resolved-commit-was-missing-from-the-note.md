@@ -9,7 +9,7 @@ If the doubt came from an earlier run, it showed the old values of all that the 
 
 **Fix.** `Doubts` also keeps every object that the commit changed, and reports an unknown commit as unknown. The other callers of `onOwnCommit` already did.
 
-**Cost.** After such a crash with an earlier run's doubt, nothing is readable until the client has been online.
+**Cost.** After such a crash with an earlier run's doubt, nothing was readable until the client had been online. That is fixed below.
 
 **Tests.** `CrashAfterCommitTest.aLateSaveHidesNoDeletionThatWasInDoubt` and `aLateSaveHidesNoCommitThatAnEarlierRunLeftInDoubt`.
 
@@ -24,3 +24,16 @@ If the doubt came from an earlier run, it showed the old values of all that the 
 **Fix.** The note takes the later of the two. This is the only place that writes it.
 
 **Test.** `CrashAfterCommitTest.resolvingAnOlderDoubtBetweenTwoCrashesHidesNoCommit`.
+
+## Nothing was readable after an earlier run's doubt
+
+**Cause.** The run that resolves the doubt has never seen the commit, so the note could not say what it wrote.
+
+**Fix.** `resolve` reads the commit's record from the history, and so does a reopened session that finds its interrupted save committed. If the record does not come within a second, the note still refuses everything, which hides nothing.
+
+**Cost.** With a cache file, one more round trip to resolve such a commit.
+
+**Tests.** `CrashAfterCommitTest.aLateSaveOfACommitThatAnEarlierRunLeftInDoubtLeavesTheRestReadable` and `aLateSaveHidesNoSuchCommitIfTheHistoryLacksIt`.
+
+**Still open: the same crash after an edit.** The session's file has an edit that read commit 11, and the cache file stands at 10. Nothing on the disk says which cached objects commit 11 changed, so any of them might be shown beside an edit that saw a later state.
+Storing the changes since the cache file's last save with each edit would close it, and would make the session's file a second cache file. It was not built. A test in `NextRunOfflineTest` is expected to fail.

@@ -1,5 +1,7 @@
 package dev.keelson.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.keelson.client.UnavailableException;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +100,30 @@ final class NextRunOfflineTest {
     User next = start(afterCrash);
     EditingSession reopened = next.call(db -> db.edit(afterCrash.resolve("edits"), (_, _) -> {}));
     assertThat(next.<byte[]>call(_ -> reopened.offline().get(counter))).containsExactly(0);
+  }
+
+  /** The cache file from before the edit stands for one whose save was late. */
+  @Test
+  @ExpectedToFail(
+      value = "The edit rests on a commit at which the cache file knows no object",
+      withExceptions = UnavailableException.class)
+  void aReopenedSessionIsReadableThoughTheCacheFileLacksWhatItsEditRead() throws IOException {
+    long other = colleague.create(1)[0];
+    User laptop = start(folder);
+    laptop.read(other);
+    EditingSession edits = laptop.call(db -> db.edit(folder.resolve("edits"), (_, _) -> {}));
+    scene.world.run(5 * SECONDS);
+    byte[] unsaved = Files.readAllBytes(folder.resolve("cache"));
+    colleague.increment(counter);
+    laptop.call(_ -> edits.write("copy", tx -> tx.create(tx.get(counter))));
+    crash(laptop);
+    Files.write(afterCrash.resolve("cache"), unsaved);
+    goOffline();
+
+    User next = start(afterCrash);
+    assertThat(readOffline(next, other)).containsExactly(0);
+    EditingSession reopened = next.call(db -> db.edit(afterCrash.resolve("edits"), (_, _) -> {}));
+    assertThat(next.<byte[]>call(_ -> reopened.offline().get(other))).containsExactly(0);
   }
 
   private long[] fillLargeFile() {

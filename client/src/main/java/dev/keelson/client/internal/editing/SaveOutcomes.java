@@ -60,7 +60,9 @@ final class SaveOutcomes {
         if (cache.through() < number) {
           state.readIndex(); // Without its edits, a display needs a snapshot that has them.
         }
-        shared.session.runInOrder(() -> cache.picture.onOwnCommit(number));
+        if (outcome instanceof Outcome.Unknown) { // Otherwise the cache has been told.
+          shared.committer.onEarlierCommit(cache, number);
+        }
         onSaved(save, number);
         shared.refiller.awaitOwnWork(shared.fetcher.newDeadline());
       }

@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.KeelsonException;
+import java.util.stream.LongStream;
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.internal.cache.Cache;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Committer {
   /** A commit that is unanswered at its deadline gets up to this long to be resolved. */
   private static final long LONGEST_GRACE_NANOS = 1_000_000_000;
+
+  private static final long RECORD_PATIENCE_NANOS = 1_000_000_000;
 
   private static final Refused LANES_BUSY =
       new Refused(Reason.OVERLOADED, "this client has " + Limits.LANES + " commits in flight");
@@ -177,7 +182,9 @@ public final class Committer {
     }
     return switch (new Caller(session, timeoutNanos).call(cache, new Request.Resolve(doubt.id()))) {
       case Reply.Committed(long number) -> {
-        session.runInOrder(() -> doubts.onCommitted(cache, doubt, number));
+        ObjectSet changed =
+            session.callInOrder(() -> doubts.knows(doubt)) ? null : changedBy(cache, number);
+        session.runInOrder(() -> doubts.onCommitted(cache, doubt, number, changed));
         yield new Outcome.Committed(number);
       }
       case Reply.Fenced fenced -> new Outcome.Aborted();
@@ -185,6 +192,35 @@ public final class Committer {
           throw Caller.exceptionFor(refused);
       default -> new Outcome.Unknown();
     };
+  }
+
+  /** Tells the cache of a commit that an earlier run has made. */
+  public void onEarlierCommit(Cache cache, long number) {
+    ObjectSet changed = changedBy(cache, number);
+    session.runInOrder(() -> cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, changed));
+  }
+
+  /**
+   * What the history says that a commit changed, if a cache file may need that. Without it, a crash
+   * before the file's next save leaves nothing readable offline.
+   */
+  private @Nullable ObjectSet changedBy(Cache cache, long number) {
+    if (!session.callInOrder(() -> cache.picture.isKept() && number > cache.picture.unsaved.lastSaved())) {
+      return null;
+    }
+    Caller caller = new Caller(session, Math.min(timeoutNanos, RECORD_PATIENCE_NANOS));
+    try {
+      List<Version> records =
+          caller.call(cache, new Request.Commits(new long[] {number}), Reply.Scanned.class).versions();
+      if (records.isEmpty() || records.getFirst().number() != number) {
+        return null;
+      }
+      CommitRecord record = CommitRecord.CODEC.decode(records.getFirst().bytes());
+      return ObjectSet.of(
+          LongStream.concat(LongStream.of(record.written()), LongStream.of(record.deleted())).toArray());
+    } catch (KeelsonException unknown) {
+      return null;
+    }
   }
 
   /** The number of a commit in doubt, if {@link #resolve} has found it. Asks no server. */

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import org.jspecify.annotations.Nullable;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -31,13 +32,19 @@ final class Doubts {
     }
   }
 
-  /** The doubt may be one of an earlier run, of which only the number is known. */
-  void onCommitted(Cache cache, Doubt doubt, long number) {
+  boolean knows(Doubt doubt) {
+    return entries.containsKey(doubt);
+  }
+
+  /**
+   * @param changed what the history says of a doubt that is not known here, as of an earlier run
+   */
+  void onCommitted(Cache cache, Doubt doubt, long number, @Nullable ObjectSet changed) {
     Entry entry =
         entries.replace(
             doubt, new Entry(ObjectSet.EMPTY, ObjectSet.EMPTY, OptionalLong.of(number)));
     if (entry == null) {
-      cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, null);
+      cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, changed);
     } else {
       cache.updates.committedWithoutValues(number, entry.written, entry.changed);
     }

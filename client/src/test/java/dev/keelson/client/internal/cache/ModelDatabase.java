@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cache;
 
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
@@ -61,6 +62,21 @@ public final class ModelDatabase {
   public Version at(long id, long snapshot) {
     var entry = objects.getOrDefault(id, Collections.emptyNavigableMap()).floorEntry(snapshot);
     return entry == null ? Version.deleted(id, 0) : entry.getValue();
+  }
+
+  /** What the history says of a commit. */
+  public Version recordOf(long commit) {
+    CommitRecord record =
+        new CommitRecord(0, "", "", idsIn(commit, false), idsIn(commit, true), List.of(), null);
+    return Version.value(0, commit, CommitRecord.CODEC.encode(record));
+  }
+
+  private long[] idsIn(long commit, boolean deleted) {
+    return objects.values().stream()
+        .map(versions -> versions.get(commit))
+        .filter(version -> version != null && deleted == (version.kind() == Version.Kind.DELETED))
+        .mapToLong(Version::id)
+        .toArray();
   }
 
   public List<Version> newer(ObjectSet reads, long snapshot) {

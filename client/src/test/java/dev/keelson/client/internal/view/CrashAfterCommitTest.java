@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.protocol.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -278,9 +279,12 @@ class CrashAfterCommitTest extends LaptopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "What that commit wrote is unknown",
-      withExceptions = AssertionError.class)
+  void aLateSaveHidesNoSuchCommitIfTheHistoryLacksIt() throws IOException {
+    cluster.once(Request.Commits.class, commits -> commits.refuse(Reply.Reason.TOO_OLD));
+    assertThat(afterResolvingAnEarlierRunsCommit(view -> value(view, X) == 0)).isFalse();
+  }
+
+  @Test
   void aLateSaveOfACommitThatAnEarlierRunLeftInDoubtLeavesTheRestReadable() throws IOException {
     assertThat(afterResolvingAnEarlierRunsCommit(view -> showsThePresent(view, Y))).isTrue();
   }
