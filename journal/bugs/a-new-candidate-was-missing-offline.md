@@ -19,10 +19,10 @@
 A version does not tell its size, so a member is now asked for in the way that brings only small values, and is wanted only once it has come. Its page is the first to be evicted.
 
 **Large candidates,** since 0.7.0. A member that no changed leaf had before is fetched by itself, while the largest possible value would fit the free room. The picture waits for each, so it takes eight at most.
+Since 0.8.0 the next pictures take the rest, eight a second at best. Before, they were never fetched. A client may so fill its free room with members that the query does not read.
 
-**Still open.** More than eight new candidates of over 8 KiB at once make the query unavailable.
-So does one that does not fit the free room. A leaf that changes between a view's start and the first such query of it is followed only from its next change. None of these gives a wrong answer.
+**Still open.** The query is unavailable until they have come, and the cache file does not keep the list of those that are due. It is also unavailable without a cache file, or if a candidate does not fit the free room. A leaf that changes between a view's start and the first such query of it is followed only from its next change. None of these gives a wrong answer.
 
 **Cost.** A client with a cache file that runs such a query fetches up to 64 small members for each changed leaf that it read, and keeps them current. `addIndex` with the query's declaration avoids that. Speed was not measured.
 
-**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`. The one for many large new candidates is expected to fail.
+**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`. The one for many large new candidates read offline straight after a commit, which waits for only eight. It now waits for the answer, and fails so without the fix.

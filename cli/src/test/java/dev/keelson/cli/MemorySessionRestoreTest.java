@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import java.util.Arrays;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -214,7 +214,11 @@ class MemorySessionRestoreTest extends RestoreFixture {
         .extracting(Clash::id)
         .doesNotContain(unchanged, savedItself, redrawn)
         .containsExactly(
-            changedBeforeBackup, lostChange, changedAfter, shownOtherwiseAfter, givenOtherwiseAfter);
+            changedBeforeBackup,
+            lostChange,
+            changedAfter,
+            shownOtherwiseAfter,
+            givenOtherwiseAfter);
   }
 
   private void set(long id, byte[] value) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -283,16 +284,16 @@ class QueryCandidatesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void aFewLargeNewCandidatesLeaveTheQueryReadableOffline(int count) {
-    queryOfflineAfterAddingLarge(count);
+    queryOfflineAfterAddingLarge(count, laptop -> count(laptop.offline(), Query.ROUNDED_KEY));
   }
 
+  /** No commit waits for so many, so they come in the background. */
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
   void manyLargeNewCandidatesLeaveTheQueryReadableOffline() {
-    queryOfflineAfterAddingLarge(30);
+    queryOfflineAfterAddingLarge(30, laptop -> countOffline(laptop, Query.ROUNDED_KEY));
   }
 
-  private void queryOfflineAfterAddingLarge(int count) {
+  private void queryOfflineAfterAddingLarge(int count, ToLongFunction<Keelson> offline) {
     try (Keelson laptop = withCacheFile()) {
       assertThat(laptop.<Long>read(view -> count(view, Query.ROUNDED_KEY))).isZero();
       var large = new Meshed(OUTSIDE.x, OUTSIDE.box, List.of(), Blob.of(new byte[100_000]));
@@ -303,7 +304,7 @@ class QueryCandidatesTest {
             }
           });
       laptop.write(tx -> tx.create(new Count(0)));
-      assertThat(count(laptop.offline(), Query.ROUNDED_KEY)).isZero();
+      assertThat(offline.applyAsLong(laptop)).isZero();
     }
   }
 

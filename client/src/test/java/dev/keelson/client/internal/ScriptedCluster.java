@@ -333,7 +333,8 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         forget.objects().forEach(id -> from.session.forget(Ids.page(id), Ids.bit(id)));
         yield Reply.DONE;
       }
-      case Request.Commits commits -> new Reply.Scanned(List.of(model.recordOf(commits.numbers()[0])), 0);
+      case Request.Commits commits ->
+          new Reply.Scanned(List.of(model.recordOf(commits.numbers()[0])), 0);
       case Request.Claims _ -> new Reply.Claims(List.of(), ObjectSet.EMPTY);
       case Request.Ticket _ -> new Reply.Ticket(1, 0);
       case Request.Ticketed ticketed -> handle(from, ticketed.change(), arrivedAt);

@@ -1,12 +1,8 @@
 package dev.keelson.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.keelson.client.ClientStats;
-import java.util.SplittableRandom;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.ClientStats;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.Snapshot;
 import dev.keelson.server.host.Tuning;
@@ -16,9 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A workstation's cache does not decode, fetch or save the same thing again and again. */
 final class CacheCostsTest {
@@ -94,12 +94,20 @@ final class CacheCostsTest {
 
   /** The old versions exceed both their share of the cache and what a view holds itself. */
   @ParameterizedTest
-  @CsvSource({"20000, 500, 32, false", "20000, 500, 32, true", "2500, 4000, 32, true", "400, 30000, 32, true", "20000, 500, 2, false"})
+  @CsvSource({
+    "20000, 500, 32, false",
+    "20000, 500, 32, true",
+    "2500, 4000, 32, true",
+    "400, 30000, 32, true",
+    "20000, 500, 2, false"
+  })
   void aSnapshotFetchesALargeBatchOfChangedObjectsAboutOnce(
       int count, int bytes, int cacheMebibytes, boolean prefetches) {
     long[] ids = create(count, 1);
     fillWithNoise(ids, bytes, 1);
-    User user = scene.connect(scene.leader(), options -> options.withCacheBytes((long) cacheMebibytes << 20));
+    User user =
+        scene.connect(
+            scene.leader(), options -> options.withCacheBytes((long) cacheMebibytes << 20));
     Snapshot snapshot = user.call(db -> db.snapshot());
     fillWithNoise(ids, bytes, 2);
     user.call(db -> db.read(view -> view.getMany(ids)));

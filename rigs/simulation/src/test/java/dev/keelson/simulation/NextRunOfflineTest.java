@@ -1,11 +1,10 @@
 package dev.keelson.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.keelson.client.UnavailableException;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a laptop reads offline from the cache file that its last run has left. */
 final class NextRunOfflineTest {

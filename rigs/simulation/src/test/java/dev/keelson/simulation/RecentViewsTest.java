@@ -175,7 +175,8 @@ final class RecentViewsTest {
   private User laptopIn(Path folder) {
     User laptop =
         scene.connect(
-            scene.followers().getFirst(), options -> options.withCacheFile(folder.resolve("cache")));
+            scene.followers().getFirst(),
+            options -> options.withCacheFile(folder.resolve("cache")));
     scene.cluster.moveAway(laptop.workstation, ROUND_TRIP);
     return laptop;
   }

@@ -36,6 +36,7 @@ public final class ChangedIndexes {
   /** Added nodes beyond this share of the cache go first, since an index can grow for ever. */
   private static final int CACHE_SHARE = 8;
 
+  private static final int MOST_POSTPONED = 1 << 14;
   private static final int ENTRIES_A_NODE = 64;
 
   /** What a tree's root is taken to need, since it has no parent to judge by. */
@@ -92,6 +93,9 @@ public final class ChangedIndexes {
   /** The pages that were fetched only for nodes beyond the share, the oldest first. */
   private final SequencedSet<Long> surplus = new LinkedHashSet<>();
 
+  /** Large new members that an earlier picture did not wait for, the oldest first. */
+  private final SequencedSet<Long> postponed = new LinkedHashSet<>();
+
   // The heap that is held by changed and by inViews. A version that is in both counts twice.
   private long changedBytes;
   private long inViewsBytes;
@@ -105,7 +109,7 @@ public final class ChangedIndexes {
     return changedBytes
         + inViewsBytes
         + candidates.bytes()
-        + ((long) added.size() + surplus.size()) * ENTRY_BYTES;
+        + ((long) added.size() + surplus.size() + postponed.size()) * ENTRY_BYTES;
   }
 
   void clear() {
@@ -115,6 +119,7 @@ public final class ChangedIndexes {
     stripesInUse.clear();
     added.clear();
     surplus.clear();
+    postponed.clear();
     changedBytes = 0;
     inViewsBytes = 0;
     recount();
@@ -256,6 +261,31 @@ public final class ChangedIndexes {
     Set<Long> earlier = new HashSet<>();
     toCompareWith(number).forEach(before -> earlier.addAll(before.children));
     return members.stream().filter(id -> !earlier.contains(id)).toList();
+  }
+
+  /** Leaves these members to later pictures. */
+  public void postpone(List<Long> members) {
+    members.stream().limit(MOST_POSTPONED - postponed.size()).forEach(postponed::add);
+  }
+
+  boolean hasPostponed() {
+    return !postponed.isEmpty();
+  }
+
+  /** The next of those that is still missing, or 0. All are given up once there is no room. */
+  public long takePostponed() {
+    if (!hasRoomForAnyValue()) {
+      postponed.clear();
+    }
+    while (!postponed.isEmpty()) {
+      long id = postponed.removeFirst();
+      if (cache.page(Ids.page(id)) instanceof Page page
+          && (page.known() & Ids.bit(id)) != 0
+          && page.length(Ids.slot(id)) == Cursor.WITHHELD) {
+        return id;
+      }
+    }
+    return 0;
   }
 
   /** Whether an object of any size would push nothing out. */

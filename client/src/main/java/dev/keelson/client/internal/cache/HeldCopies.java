@@ -45,7 +45,9 @@ public final class HeldCopies {
     return found;
   }
 
-  /** Takes those of these slots whose values at a commit have come, and are not heads. Returns them. */
+  /**
+   * Takes those of these slots whose values at a commit have come, and are not heads. Returns them.
+   */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
   public long takeFrom(Cache cache, Page page, long slots, long number) {
     long taken = 0;

@@ -175,7 +175,9 @@ public final class OfflinePicture {
   /** Whether there is something to fetch, or to look at, before the present can be the picture. */
   public boolean hasWork() {
     review();
-    return !unfinished.isEmpty() || !indexes.areFollowedTo(cache.through());
+    return !unfinished.isEmpty()
+        || indexes.hasPostponed()
+        || !indexes.areFollowedTo(cache.through());
   }
 
   public List<Page> unfinishedPages() {

@@ -207,7 +207,10 @@ final class SessionRebase {
     return next;
   }
 
-  /** An object that was shown counts as changed since, unless a read of that version is current, or until {@link ShownValues} finds it equal. */
+  /**
+   * An object that was shown counts as changed since, unless a read of that version is current, or
+   * until {@link ShownValues} finds it equal.
+   */
   void rebaseDisplay(EditLog next) {
     state.shownVersions.date(old);
     Step.Versions shown = state.shownVersions.takeChanges(true);

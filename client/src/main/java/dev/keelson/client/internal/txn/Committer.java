@@ -1,14 +1,13 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.KeelsonException;
-import java.util.stream.LongStream;
-import dev.keelson.protocol.CommitRecord;
 import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -21,6 +20,7 @@ import dev.keelson.protocol.Version;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,7 +197,8 @@ public final class Committer {
   /** Tells the cache of a commit that an earlier run has made. */
   public void onEarlierCommit(Cache cache, long number) {
     ObjectSet changed = changedBy(cache, number);
-    session.runInOrder(() -> cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, changed));
+    session.runInOrder(
+        () -> cache.updates.committedWithoutValues(number, ObjectSet.EMPTY, changed));
   }
 
   /**
@@ -205,19 +206,23 @@ public final class Committer {
    * before the file's next save leaves nothing readable offline.
    */
   private @Nullable ObjectSet changedBy(Cache cache, long number) {
-    if (!session.callInOrder(() -> cache.picture.isKept() && number > cache.picture.unsaved.lastSaved())) {
+    if (!session.callInOrder(
+        () -> cache.picture.isKept() && number > cache.picture.unsaved.lastSaved())) {
       return null;
     }
     Caller caller = new Caller(session, Math.min(timeoutNanos, RECORD_PATIENCE_NANOS));
     try {
       List<Version> records =
-          caller.call(cache, new Request.Commits(new long[] {number}), Reply.Scanned.class).versions();
+          caller
+              .call(cache, new Request.Commits(new long[] {number}), Reply.Scanned.class)
+              .versions();
       if (records.isEmpty() || records.getFirst().number() != number) {
         return null;
       }
       CommitRecord record = CommitRecord.CODEC.decode(records.getFirst().bytes());
       return ObjectSet.of(
-          LongStream.concat(LongStream.of(record.written()), LongStream.of(record.deleted())).toArray());
+          LongStream.concat(LongStream.of(record.written()), LongStream.of(record.deleted()))
+              .toArray());
     } catch (KeelsonException unknown) {
       return null;
     }

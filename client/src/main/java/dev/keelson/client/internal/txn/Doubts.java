@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import org.jspecify.annotations.Nullable;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's latest commits that were left in doubt, so that the cache can take one in when it is

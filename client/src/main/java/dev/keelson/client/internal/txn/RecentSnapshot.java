@@ -1,13 +1,13 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.internal.cache.OfflinePicture;
-import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.OfflinePicture;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
+import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.ShownObjects;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
@@ -317,7 +317,12 @@ public final class RecentSnapshot {
         history, history.views.likelyHotObject(), Request.Sync.NOW, fetcher.newDeadline());
     Attempt next = new Attempt(session, fetcher, history, Attempt.ANY_PRESENT, ObjectSet.EMPTY);
     try {
-      session.runInOrder(() -> { if (isCurrent(history)) { onReadIndex(asked); } });
+      session.runInOrder(
+          () -> {
+            if (isCurrent(history)) {
+              onReadIndex(asked);
+            }
+          });
       moveToPicture(next);
       PageMasks wanted = new PageMasks();
       long since =

@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.ahead.ReadAhead;
 import dev.keelson.client.internal.ahead.ReadAhead.Companions;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Caller;
@@ -469,7 +469,8 @@ public final class Fetcher {
     return copy == null ? null : new Found(copy, page, waited);
   }
 
-  private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, PageMasks except, boolean alone) {
+  private List<Ask> missingValues(
+      Cache cache, long snapshot, PageMasks wanted, PageMasks except, boolean alone) {
     return session.callInOrder(() -> MissQueries.forValues(cache, snapshot, wanted, except, alone));
   }
 

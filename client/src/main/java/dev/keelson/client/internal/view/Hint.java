@@ -1,12 +1,12 @@
 package dev.keelson.client.internal.view;
 
-import java.util.function.LongSupplier;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Objects that a view will read in about this order. They are fetched only as far as they will

@@ -101,14 +101,16 @@ final class MissQueries {
    *
    * @param alone whether each gets a query of its own, which brings a large value too
    */
-  static List<Ask> forValues(Cache cache, long snapshot, PageMasks wanted, PageMasks except, boolean alone) {
+  static List<Ask> forValues(
+      Cache cache, long snapshot, PageMasks wanted, PageMasks except, boolean alone) {
     List<Ask> missQueries = new ArrayList<>();
     for (int i = 0; i < wanted.pageCount(); i++) {
       Page page = cache.page(wanted.page(i));
       if (page == null) {
         continue;
       }
-      long mask = withoutValues(cache, page, snapshot, wanted.mask(i) & ~except.maskOf(page.id), alone);
+      long mask =
+          withoutValues(cache, page, snapshot, wanted.mask(i) & ~except.maskOf(page.id), alone);
       if (alone) {
         addEachValue(page, mask, snapshot, missQueries);
       } else if (mask != 0) {

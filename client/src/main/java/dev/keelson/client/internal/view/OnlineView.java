@@ -299,8 +299,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     page = heldPage(Ids.page(id));
     if (isCached(id, need)) {
       return true;
-    } else if (keptCopy(id) instanceof Copy copy
-        && !(need == Need.VALUE && copy.isWithheld())) {
+    } else if (keptCopy(id) instanceof Copy copy && !(need == Need.VALUE && copy.isWithheld())) {
       page = null;
       at.pointAt(copy);
       return true;
@@ -474,8 +473,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private void tryToPrefetch(PageMasks wanted, IntUnaryOperator largeValues) {
     PageMasks lacking =
-        fetcher.prefetch(
-            cache, snapshot, wanted, at.isSparse, held(), largeValues, this::deadline);
+        fetcher.prefetch(cache, snapshot, wanted, at.isSparse, held(), largeValues, this::deadline);
     if (cache.picture.isKept()) {
       session.runInOrder(() -> notePrefetched(wanted));
     }

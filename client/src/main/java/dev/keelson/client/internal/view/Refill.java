@@ -2,6 +2,7 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
+import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
@@ -33,7 +34,7 @@ final class Refill {
   private static final int CALL_KIB = 256;
   private static final int LEAST_GUESS_KIB = 64;
 
-  /** The picture waits for each, and the query may not even read it. */
+  /** The picture waits for each, and the query may not even read it. Later ones take the rest. */
   private static final int MOST_LARGE_MEMBERS = 8;
 
   final Cache cache;
@@ -191,17 +192,14 @@ final class Refill {
 
   /** A version does not tell its size, so each comes by itself while the largest would fit. */
   private void planOneLargeMember(List<Long> large, List<Ask> missQueries) {
-    if (large.isEmpty()
-        || askedAlone.size() >= MOST_LARGE_MEMBERS
-        || !cache.picture.indexes.hasRoomForAnyValue()) {
-      return;
+    ChangedIndexes indexes = cache.picture.indexes;
+    if (!large.isEmpty()) {
+      indexes.postpone(indexes.newAmong(large, number));
     }
-    for (long id : cache.picture.indexes.newAmong(large, number)) {
-      if (cache.page(Ids.page(id)) instanceof Page page) {
-        askedAlone.add(id);
-        MissQueries.addEachValue(page, Ids.bit(id), number, missQueries);
-        return;
-      }
+    long id = askedAlone.size() < MOST_LARGE_MEMBERS ? indexes.takePostponed() : 0;
+    if (id != 0 && cache.page(Ids.page(id)) instanceof Page page) {
+      askedAlone.add(id);
+      MissQueries.addEachValue(page, Ids.bit(id), number, missQueries);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.protocol.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cachefile.ErasureMark;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -27,7 +27,9 @@ final class ShownDigests {
 
   /** It may be {@link Evidences#UNKNOWN}. */
   long of(long id) {
-    return count > 0 && pages.get(Ids.page(id)) instanceof Page page && (page.slots & Ids.bit(id)) != 0
+    return count > 0
+            && pages.get(Ids.page(id)) instanceof Page page
+            && (page.slots & Ids.bit(id)) != 0
         ? page.digests[page.indexOf(id)]
         : Evidences.UNKNOWN;
   }

@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.editing.log;
 
-import java.util.ArrayList;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * it does not know counts as shown by the first display, which can only add clashes.
  *
  * <p>While it has room, it also keeps a digest for each object that it has shown in one version
- * only. In another history such an object counts as shown at 0, until an equal value is found there.
+ * only. In another history such an object counts as shown at 0, until an equal value is found
+ * there.
  */
 public final class ShownVersions {
   /**
@@ -70,7 +71,9 @@ public final class ShownVersions {
 
   private final ShownDigests digests = new ShownDigests();
 
-  /** The objects whose last shown versions are still to be digested. Null if it keeps no digests. */
+  /**
+   * The objects whose last shown versions are still to be digested. Null if it keeps no digests.
+   */
   private @Nullable SequencedMap<Long, Long> undigested;
 
   private OwnSaves ownSaves = new OwnSaves();
@@ -244,7 +247,8 @@ public final class ShownVersions {
   }
 
   private void setDigest(long id, long digest) {
-    if (undigested == null || digests.put(id, digest)) { // The file may have one that was dropped here.
+    if (undigested == null
+        || digests.put(id, digest)) { // The file may have one that was dropped here.
       noteUnstored(id);
       shrink();
     }
@@ -391,7 +395,11 @@ public final class ShownVersions {
     }
     trackChanges();
     return Step.Versions.of(
-        ids.build().toArray(), numbers.build().toArray(), digests.bytes() == 0 ? new long[0] : values.build().toArray(), earliest, hasForgotten);
+        ids.build().toArray(),
+        numbers.build().toArray(),
+        digests.bytes() == 0 ? new long[0] : values.build().toArray(),
+        earliest,
+        hasForgotten);
   }
 
   public synchronized void load(Step.Versions stored) {
