@@ -35,6 +35,7 @@ final class ChoiceOfGatewayTest {
   private boolean nodesAreAlike = true;
 
   @Test
+  @SuppressWarnings("JUnitMethodInvoked") // Each builds its own scene.
   void theLeaderIsChosenAndNobodyMovesAsWellAmongUnequalNodes() {
     nodesAreAlike = false;
     Scene.onSeeds(
