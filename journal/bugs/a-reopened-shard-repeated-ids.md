@@ -1,6 +1,6 @@
 # A shard that was opened again could repeat a lost one's ids
 
-**Fixed for ids. The shard's number still repeats.** Found by reading, as what [an earlier fix](a-promotion-numbered-backwards.md) had left.
+**Fixed for ids, until the page numbers go round. The shard's number still repeats.** Found by reading, as what [an earlier fix](a-promotion-numbered-backwards.md) had left.
 
 **How it showed.** A take-over or a restore lost the opening of a shard. The next shard got its number, and began at a random page in the same range. So a lost object's id could name another.
 Two siblings came from reading. A restore and a take-over leapt an *existing* shard's pages by amounts from one range, so the restore of a backup from before a take-over could land among that take-over's pages. And after more than 16 take-overs, the restore of an earlier backup could number its commits backwards.
@@ -28,5 +28,6 @@ Only the floor was built.
 - Shards are used up after about 9 restores or 220 take-overs, where it was about 40 of either. Others then open, and the floor goes round. From then on only chance keeps a new shard off a namesake that was lost before the first recovery.
 
 **What is left.** Shard numbers repeat. `LostShardNumbersTest.noShardGets...` stays an expected failure, and the first two rows say why no fix is possible while commits do not wait. A lost id in another area's shard is refused as that area's, and not reported as absent.
+The floor's going round, and over 16 take-overs that nothing tells of, are open too. `PageNumbersTest` and `LeapTest` have an expected failure for each.
 
 **Tests.** `LostShardNumbersTest.aShardThatIsOpenedAgain...`, and `NumbersAfterRecoveryTest`, of whose five cases four fail without the fix. The fifth restores shards that are used up. `PageNumbersTest` has the arithmetic.

@@ -22,6 +22,6 @@ That fix left the shard with one whole copy until the others had caught up, and 
 
 So the second option above is now taken too: the first commit after a take-over waits until every shard's floor has passed it (`TakeOverRules.objection`). It does not wait for a shard that is out of room, which may need deletions.
 
-**The price.** Every take-over waits for a checkpoint and a report, and a shard whose mirrors were behind holds up all commits. Reads do not wait. What they show may still have one copy, but no commit that `awaitSecondSite` confirmed.
+**The price.** Every take-over waits for a checkpoint and a report, and a shard whose mirrors were behind holds up all commits. In one run of the drill all workstations committed 2.7 s after the command, against 2.4 to 2.7 s before. Reads do not wait. What they show may still have one copy, but no commit that `awaitSecondSite` confirmed.
 
 **Test.** `UnfinishedSiteChangeTest.noCommitRests...`, whose three cases fail without their fixes.

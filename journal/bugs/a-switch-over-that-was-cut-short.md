@@ -26,7 +26,7 @@ The votes now move at every tick of the sequencer, and do not wait for a node th
 
 None of those was built.
 
-**The price.** Commits wait about three round trips longer in a switch-over. The sites are swapped back, and voters take over, only once the cluster's version is 0.8, since a leader of 0.7.0 commits meanwhile.
+**The price.** Commits wait about three round trips longer in a switch-over. In one run of the drill, at 80 ms on four shared cores, the slowest commits took 1.3 to 1.8 s, where an earlier run on a machine as busy had 1.4 to 1.7 s. The sites are swapped back, and voters take over, only once the cluster's version is 0.8, since a leader of 0.7.0 commits meanwhile.
 
 **What is left.** If the link is cut while each site has half of the votes, neither commits until it is back or `take-over` is run. No protocol avoids that: one site must give up serving before the other can know that it may, and the message between may be lost. `commitsGoOnIfTheLinkIsCutWhileEach...` is expected to fail.
 

@@ -9,8 +9,11 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PageNumbersTest {
+  private static final class AmongRandomStarts extends RuntimeException {}
+
   private static final long MANY_PAGES = 30_000_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -57,6 +60,20 @@ class PageNumbersTest {
       long first = term().allocate(0, Ids.FIRST_FREE_PAGE, commit);
       assertThat(first).isGreaterThan(highestUsed);
       highestUsed = first + MANY_PAGES;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard has too few pages to give each history its own, so the floor goes round",
+      withExceptions = AmongRandomStarts.class)
+  void noLaterShardBeginsWhereTheFirstHistorysMayHave() {
+    long commit = 0;
+    for (int takeOvers = 0; takeOvers < 300; takeOvers++) {
+      commit = TakeOver.resumeAfter(commit);
+      if (term().allocate(0, Ids.FIRST_FREE_PAGE, commit) < Limits.HIGHEST_START_PAGE) {
+        throw new AmongRandomStarts();
+      }
     }
   }
 
