@@ -1,6 +1,6 @@
 # An undo that no transaction can hold is made in parts
 
-This holds, but [a record](what-a-commit-undoes.md) has replaced the parts' messages, and [two baselines](../bugs/a-stopped-undo-lost-its-history.md) keep a stopped undo's values. It replaces the refusal in [A large deletion cannot be undone](../bugs/undo-of-a-large-deletion.md).
+This holds, but [a record](what-a-commit-undoes.md) has replaced the parts' messages, and [two baselines](../bugs/a-stopped-undo-lost-its-history.md) keep a stopped undo's values. [Entries now return with their objects, and sums cannot be read meanwhile](../bugs/a-large-undo-shows-half-a-state.md). It replaces the refusal in [A large deletion cannot be undone](../bugs/undo-of-a-large-deletion.md).
 
 It was taken out once, when [an independent model tester](../measurements/independent-test-of-large-undos.md) found two wrong results, and put back with these changes:
 

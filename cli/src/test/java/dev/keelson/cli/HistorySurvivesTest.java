@@ -13,7 +13,9 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoIncompleteException;
+import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
 import dev.keelson.objects.Sum;
 import dev.keelson.server.node.WallClock;
 import java.io.IOException;
@@ -96,9 +98,13 @@ class HistorySurvivesTest {
             LongStream.range(0, 50)
                 .map(_ -> db.update(tx -> tx.createApart(new byte[1_400_000])))
                 .toArray();
+        Index<Long, Note> kept = indexOf(typed, large);
+        Index<Long, Note> deleted = indexOf(typed, large);
         long mistake =
             typed.write(
                 tx -> {
+                  LongStream.of(large).forEach(id -> kept.remove(tx, id));
+                  deleted.delete(tx);
                   LongStream.of(large).forEach(tx.raw()::delete);
                   tx.raw().put(note, value(2));
                   tx.raw().setRoot("note", note);
@@ -117,7 +123,11 @@ class HistorySurvivesTest {
                 .min()
                 .orElseThrow();
         overwrite(db, 3, edited);
-        typed.write(tx -> count.add(tx, 7));
+        typed.write(
+            tx -> {
+              count.add(tx, 7);
+              List.of(kept, deleted).forEach(index -> index.remove(tx, edited));
+            });
         long busy = db.update(tx -> tx.createApart(value(1)));
         Random random = new Random(1);
         while (db.history().oldest() <= parts + 2) {
@@ -133,11 +143,27 @@ class HistorySurvivesTest {
         assertThat(db.<byte[]>read(view -> view.get(note))).isEqualTo(value(1));
         assertThat(db.<Map<String, Long>>read(view -> view.roots())).isEmpty();
         assertThat(typed.<Long>read(count::get)).isEqualTo(7);
+        for (Index<Long, Note> index : List.of(kept, deleted)) {
+          assertThat(typed.<List<Long>>read(v -> index.entries(v).map(Map.Entry::getKey).toList()))
+              .hasSize(large.length - 1)
+              .doesNotContain(edited);
+        }
         assertThat(db.history().baselines()).isEmpty();
         assertThatThrownBy(() -> db.history().undo(mistake))
             .isInstanceOf(SnapshotTooOldException.class);
       }
     }
+  }
+
+  record Note() {}
+
+  private static Index<Long, Note> indexOf(Keelson db, long[] ids) {
+    return db.update(
+        tx -> {
+          Index<Long, Note> index = tx.createIndex(Long.class, Note.class);
+          LongStream.of(ids).forEach(id -> index.put(tx, id, Ref.of(Note.class, id)));
+          return index;
+        });
   }
 
   @Test

@@ -194,12 +194,14 @@ public interface History {
    * in the way. Undoing {@link Commit#NONE} throws {@link IllegalArgumentException}.
    *
    * <p>An undo that no transaction can hold takes several commits, and returns the last. It checks
-   * everything first. Objects return before the roots and entries that lead to them, every commit
-   * keeps the tables' constraints, and the last one changes the sums. Objects that constraints tie
-   * together, as a cycle of declared references does, must fit one transaction, or it throws {@link
-   * LimitExceededException}. Undeclared references can dangle until the last commit. A repeated
-   * call keeps any work on the objects that had returned. If a colleague has deleted one again
-   * while roots or entries are still to return, undo that deletion first.
+   * everything first. Entries of indexes and sets return with their objects, and every commit keeps
+   * the tables' constraints. The last one changes the sums, which cannot be read until then.
+   * Objects that constraints tie together, as a cycle of declared references does, must fit one
+   * transaction, or it throws {@link LimitExceededException}. Where only entries or undeclared
+   * references tie over 32 MiB together, an entry can lag and a reference dangle until the last
+   * commit. A repeated call keeps any work on the objects and entries that had returned. If a
+   * colleague has deleted an object again while a root or an entry is still to return for it, undo
+   * that deletion first.
    *
    * @throws UndoRefusedException if it is not in force, or later work is in the way
    * @throws UndoIncompleteException if it stops between several commits. Calling it again goes on

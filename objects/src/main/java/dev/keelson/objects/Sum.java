@@ -26,7 +26,12 @@ public final class Sum implements Handle {
     return id;
   }
 
-  /** The value, with this transaction's or session's own additions. */
+  /**
+   * The value, with this transaction's or session's own additions.
+   *
+   * @throws dev.keelson.client.UndoIncompleteException between the commits of a large undo that
+   *     changes it
+   */
   public long get(ObjectView view) {
     return view.withStructures(this, structures -> structures.sum(id));
   }

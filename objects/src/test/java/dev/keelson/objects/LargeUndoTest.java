@@ -7,19 +7,26 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.keelson.client.Commit;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.protocol.Undoes;
 import dev.keelson.testkit.TestDatabase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,12 +51,12 @@ class LargeUndoTest {
     }
   }
 
-  /** All that a reader can see. */
+  /** All that a reader can see. The total is empty while it cannot be read. */
   record State(
       Map<Ref<Drawing>, String> drawings,
       Map<String, Ref<Drawing>> entries,
       Optional<Ref<Drawing>> cover,
-      long total) {}
+      OptionalLong total) {}
 
   static final KeyIndex<Drawing, String> TAG =
       KeyIndex.of(Drawing.class, "tag", String.class).unique();
@@ -277,13 +284,15 @@ class LargeUndoTest {
   }
 
   @Test
-  void aDeletedIndexReturnsWholeWithTheLastPart() {
+  void aDeletedIndexHasTheEntriesOfTheObjectsThatAreBack() {
     draw(new Random(7));
     Map<String, Ref<Drawing>> entries =
         IntStream.range(0, 20_000)
             .boxed()
             .collect(Collectors.toMap(i -> "k" + i, i -> drawings.get(i % DRAWINGS)));
     db.write(tx -> register.putAll(tx, entries));
+    Ref<Drawing> kept = db.update(tx -> table.create(tx, drawing("kept", List.of(), 1)));
+    long earlier = db.write(tx -> register.put(tx, "kept", kept));
     long mistake =
         db.write(
             tx -> {
@@ -291,9 +300,13 @@ class LargeUndoTest {
               register.delete(tx);
             });
     long last = db.history().undo(mistake);
-    assertThat(stateAt(last)).isEqualTo(stateAt(mistake - 1));
-    try (var earlier = db.history().asOf(last - 1)) {
-      assertThat(earlier.raw().get(register.id())).isNull();
+    State before = stateAt(mistake - 1);
+    assertThat(stateAt(last)).isEqualTo(before);
+    for (long part = mistake + 1; part < last; part++) {
+      State state = stateAt(part);
+      Map<String, Ref<Drawing>> expected = new HashMap<>(before.entries);
+      expected.values().retainAll(state.drawings.keySet());
+      assertThat(state.entries.equals(expected)).as("commit %d", part).isTrue();
     }
 
     db.history()
@@ -303,47 +316,169 @@ class LargeUndoTest {
         .forEach(part -> db.history().undo(part.number()));
     assertThat(db.<byte[]>read(view -> view.raw().get(register.id()))).isNull();
     assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
+    db.history().undo(earlier);
   }
 
   @Test
-  void noEntryReturnsForAnObjectThatWasDeletedAgainMidway() {
-    List<Ref<Drawing>> spare =
-        IntStream.range(0, 40)
-            .mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), 2 << 20))))
-            .toList();
-    Ref<Drawing> loose = db.update(tx -> tx.create(drawing("loose", List.of(), 1)));
-    db.write(tx -> spare.forEach(each -> register.put(tx, "k" + each.id(), each)));
-    long mistake =
-        db.write(
-            tx -> {
-              spare.forEach(each -> register.remove(tx, "k" + each.id()));
-              spare.forEach(tx::delete);
-              tx.modify(loose, old -> old.small("changed", List.of()));
-            });
-    try (var _ = colleague.lock(loose);
-        Keelson hasty =
-            Keelson.of(database.connect(database.options().withTimeout(Duration.ofSeconds(8))))) {
-      assertThatThrownBy(() -> hasty.history().undo(mistake))
-          .isInstanceOf(UndoIncompleteException.class);
-    }
-    Ref<Drawing> gone =
-        spare.stream().filter(each -> db.read(v -> v.find(each)).isPresent()).findAny().get();
+  void entriesThatAColleagueHasRemovedMidwayStayRemoved() {
+    List<Ref<Drawing>> spare = registerSpare();
+    long mistake = deleteAndStopItsUndo(spare, tx -> {});
+    List<Ref<Drawing>> back = present(spare);
+    assertThat(stateAt(db.history().newest()).entries().values()).hasSameElementsAs(back);
+    colleague.write(
+        tx -> {
+          tx.delete(back.get(0));
+          register.remove(tx, keyOf(back.get(0)));
+          register.remove(tx, keyOf(back.get(1)));
+        });
+
+    long last = db.history().undo(mistake);
+
+    assertThat(present(spare)).hasSize(spare.size() - 1);
+    assertThat(stateAt(last).entries().values())
+        .hasSize(spare.size() - 2)
+        .doesNotContain(back.get(0), back.get(1));
+    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+  }
+
+  @Test
+  void noRootReturnsForAnObjectThatWasDeletedAgainMidway() {
+    List<Ref<Drawing>> spare = registerSpare();
+    Ref<Drawing> gone = Collections.min(spare, Comparator.comparingLong(Ref::id));
+    db.write(tx -> tx.setRoot(COVER, gone));
+    long mistake = deleteAndStopItsUndo(spare, tx -> tx.raw().removeRoot("cover"));
     long deletion = colleague.write(tx -> tx.delete(gone));
 
     assertThatThrownBy(() -> db.history().undo(mistake))
         .isInstanceOf(UndoIncompleteException.class)
         .hasMessageContaining("object " + gone.id());
-    assertThat(stateAt(db.history().newest()).entries()).isEmpty();
+    assertThat(stateAt(db.history().newest()).cover()).isEmpty();
 
     db.history().undo(deletion);
     assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesCatchUpWithTheObjectsThatThePreviousReleaseHasBroughtBack(boolean deletesIndex) {
+    List<Ref<Drawing>> spare = registerSpare();
+    long mistake =
+        db.write(
+            tx -> {
+              spare.forEach(each -> register.remove(tx, keyOf(each)));
+              spare.forEach(tx::delete);
+              if (deletesIndex) {
+                register.delete(tx);
+              }
+            });
+    List<Ref<Drawing>> back = spare.subList(0, 5);
+    try (var before = db.history().asOf(mistake - 1)) {
+      List<byte[]> values = back.stream().map(each -> before.raw().get(each.id())).toList();
+      db.raw()
+          .write(
+              tx -> {
+                for (int i = 0; i < back.size(); i++) {
+                  ((Tx) tx).system().restore(back.get(i).id(), values.get(i));
+                }
+                ((Tx) tx).describeUndo(Undoes.of(Undoes.Kind.PART, mistake), "Part 1", false);
+              });
+    }
+    long deletion = colleague.write(tx -> tx.delete(back.getFirst()));
+    assertThatThrownBy(() -> db.history().undo(mistake))
+        .isInstanceOf(UndoIncompleteException.class)
+        .hasMessageContaining("object " + back.getFirst().id());
+    assertThat(db.history().newest()).isEqualTo(deletion);
+    long resumed = db.history().undo(deletion) + 1;
+
+    assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
+    assertThat(stateAt(resumed).entries().values()).containsAll(back);
+  }
+
+  @Test
+  void noTotalIsReadBetweenThePartsButAdditionsGoOn() {
+    List<Ref<Drawing>> spare = registerSpare();
+    Sum deleted = db.update(ObjectTransaction::createSum);
+    ShipModel.spread(deleted, db, colleague);
+    db.write(tx -> deleted.add(tx, 3));
+    List<Sum> sums = new ArrayList<>(List.of(count, deleted));
+    long mistake =
+        deleteAndStopItsUndo(
+            spare,
+            tx -> {
+              count.add(tx, -spare.size());
+              deleted.delete(tx);
+              sums.add(tx.createSum());
+            });
+    for (Sum sum : sums) {
+      assertThatThrownBy(() -> colleague.read(sum::get))
+          .isInstanceOf(UndoIncompleteException.class)
+          .hasMessageContaining("keelson undo " + mistake);
+    }
+    colleague.write(tx -> List.of(count, deleted).forEach(sum -> sum.add(tx, 100)));
+
+    long last = db.history().undo(mistake);
+
+    assertThat(db.<List<Long>>read(view -> List.of(count.get(view), deleted.get(view))))
+        .containsExactly(100L, 103L);
+    assertThatThrownBy(() -> db.read(sums.getLast()::get))
+        .isInstanceOf(NoSuchObjectException.class);
+    db.history().undo(last);
+    assertThatThrownBy(() -> db.history().undo(mistake + 2)).hasMessageContaining("newest first");
+    assertThat(sums).allMatch(sum -> db.read(view -> totalOf(sum, view)).isEmpty());
+  }
+
+  @Test
+  void whatAnObjectRefersToIsBackBeforeIt() {
+    List<Ref<Drawing>> spare = new ArrayList<>(registerSpare());
+    Collections.shuffle(spare, new Random(10));
+    IntStream.range(1, spare.size()).forEach(i -> use(spare.get(i), List.of(spare.get(i - 1))));
+    long mistake = db.write(tx -> spare.forEach(tx::delete));
+
+    long last = db.history().undo(mistake);
+
+    for (long part = mistake + 1; part <= last; part++) {
+      try (var view = db.history().asOf(part)) {
+        var back = spare.stream().filter(each -> view.find(each).isPresent()).toList();
+        assertThat(back).isEqualTo(spare.subList(0, back.size()));
+      }
+    }
+  }
+
+  @Test
+  void objectsThatEntriesAndReferencesTieIntoOneCircleStillReturn() {
+    long mistake = passKeysAround(registerSpare());
+
+    assertThat(stateAt(db.history().undo(mistake))).isEqualTo(stateAt(mistake - 1));
+    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Sums and deleted indexes return with the last part",
-      withExceptions = HalfUndone.class)
-  void everyPartLeavesSumsAndIndexesWhole() {
+      value = "No transaction holds the circle, so some entry spans two parts",
+      withExceptions = EntryLags.class)
+  void eachOfThoseReturnsWithItsEntry() {
+    List<Ref<Drawing>> spare = registerSpare();
+    long mistake = passKeysAround(spare);
+    db.history().undo(mistake);
+    try (var first = db.history().asOf(mistake + 1)) {
+      for (Ref<Drawing> each : spare) {
+        boolean isBack = !first.get(each).tag().equals("moved");
+        if (isBack != register.get(first, keyOf(each)).equals(Optional.of(each))) {
+          throw new EntryLags();
+        }
+      }
+    }
+  }
+
+  static final class EntryLags extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing says how much of an addition was for which object",
+      withExceptions = UndoIncompleteException.class)
+  void aSumCountsTheObjectsThatAreBackAfterEveryPart() {
     draw(new Random(9));
     long mistake =
         db.write(
@@ -354,17 +489,63 @@ class LargeUndoTest {
             });
     db.history().undo(mistake);
     try (var first = db.history().asOf(mistake + 1)) {
-      if (count.get(first) != table.all(first).count() || first.raw().get(register.id()) == null) {
-        throw new HalfUndone();
-      }
+      assertThat(register.entries(first)).hasSameSizeAs(table.all(first).toList());
+      assertThat(count.get(first)).isEqualTo(table.all(first).count());
     }
   }
 
-  static final class HalfUndone extends AssertionError {
-    private static final long serialVersionUID = 1;
+  /** Each has referred to the next, which now takes its key. */
+  private long passKeysAround(List<Ref<Drawing>> spare) {
+    IntFunction<Ref<Drawing>> next = i -> spare.get((i + 1) % spare.size());
+    IntStream.range(0, spare.size()).forEach(i -> use(spare.get(i), List.of(next.apply(i))));
+    return db.write(
+        tx -> {
+          for (int i = 0; i < spare.size(); i++) {
+            tx.modify(spare.get(i), old -> old.small("moved", List.of()));
+            register.put(tx, keyOf(spare.get(i)), next.apply(i));
+          }
+        });
   }
 
-  /** Everything is in one of two states, nothing dangles, and the sum has not changed yet. */
+  /** They are in no table. */
+  private List<Ref<Drawing>> registerSpare() {
+    List<Ref<Drawing>> spare =
+        IntStream.range(0, 40)
+            .mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), 2 << 20))))
+            .toList();
+    db.write(tx -> spare.forEach(each -> register.put(tx, keyOf(each), each)));
+    return spare;
+  }
+
+  private static String keyOf(Ref<Drawing> drawing) {
+    return "k" + drawing.id();
+  }
+
+  private List<Ref<Drawing>> present(List<Ref<Drawing>> some) {
+    return db.read(view -> some.stream().filter(each -> view.find(each).isPresent()).toList());
+  }
+
+  /** Returns the commit, of whose undo only the last part is missing. */
+  private long deleteAndStopItsUndo(List<Ref<Drawing>> spare, Consumer<ObjectTransaction> more) {
+    Ref<Drawing> loose = db.update(tx -> tx.create(drawing("loose", List.of(), 1)));
+    long mistake =
+        db.write(
+            tx -> {
+              spare.forEach(each -> register.remove(tx, keyOf(each)));
+              spare.forEach(tx::delete);
+              tx.modify(loose, old -> old.small("changed", List.of()));
+              more.accept(tx);
+            });
+    try (var _ = colleague.lock(loose);
+        Keelson hasty =
+            Keelson.of(database.connect(database.options().withTimeout(Duration.ofSeconds(8))))) {
+      assertThatThrownBy(() -> hasty.history().undo(mistake))
+          .isInstanceOf(UndoIncompleteException.class);
+    }
+    return mistake;
+  }
+
+  /** Everything is in one of two states, each entry in that of its objects, and no total wrong. */
   private static void assertIsBetween(State state, State before, State after) {
     state.drawings.forEach(
         (ref, summary) ->
@@ -382,7 +563,15 @@ class LargeUndoTest {
                         Optional.ofNullable(before.entries.get(key)),
                         Optional.ofNullable(after.entries.get(key))));
     assertThat(state.cover).isIn(before.cover, after.cover);
-    assertThat(state.total).isEqualTo(after.total);
+    assertThat(state.total)
+        .isEqualTo(before.total.equals(after.total) ? after.total : OptionalLong.empty());
+    for (String key : UndoModel.changed(before.entries, after.entries)) {
+      State side = Objects.equals(state.entries.get(key), before.entries.get(key)) ? before : after;
+      Stream.of(before.entries.get(key), after.entries.get(key))
+          .filter(Objects::nonNull)
+          .forEach(
+              ref -> assertThat(state.drawings.get(ref)).as(key).isEqualTo(side.drawings.get(ref)));
+    }
   }
 
   /** Also checks the constraints, and the table's indexes against its members. */
@@ -402,7 +591,15 @@ class LargeUndoTest {
           summaries,
           register.entries(view).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
           view.findRoot(COVER),
-          count.get(view));
+          totalOf(count, view));
+    }
+  }
+
+  private static OptionalLong totalOf(Sum sum, ObjectView view) {
+    try {
+      return OptionalLong.of(sum.get(view));
+    } catch (UndoIncompleteException unfinished) {
+      return OptionalLong.empty();
     }
   }
 

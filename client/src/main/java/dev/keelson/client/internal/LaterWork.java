@@ -39,6 +39,12 @@ final class LaterWork implements Undo.LogCheck {
 
   private boolean hasBegun;
 
+  /** No work in force up to this commit has changed the links that are still to be put back. */
+  private long linksCheckedThrough;
+
+  /** The undo's own parts that wrote only over leaves and buckets which had been checked. */
+  private final Set<Long> checkedParts = new HashSet<>();
+
   LaterWork(PastReads reads, long commit, CommitRecord record) {
     this.reads = reads;
     this.commit = commit;
@@ -46,6 +52,7 @@ final class LaterWork implements Undo.LogCheck {
     evidence = ClientHistory.evidence(reads);
     log = new UndoLog(new CommitLogReader(reads), evidence, commit - 1, this::note);
     links = new LaterLinks(reads);
+    linksCheckedThrough = commit;
   }
 
   /** The parts of the commit's undo, if that has begun and not ended. */
@@ -99,6 +106,22 @@ final class LaterWork implements Undo.LogCheck {
       catchUp();
       links.check(commit, left, log.about(changers, List.of()), id -> false);
     }
+  }
+
+  /** Checks all the links of an undo in parts, so that each part need only look at what is new. */
+  void checkAllLinks(Map<Link, Long> left) {
+    long present = reads.newest();
+    checkLinks(left);
+    linksCheckedThrough = present;
+  }
+
+  void addCheckedPart(long part) {
+    checkedParts.add(part);
+  }
+
+  @Override
+  public boolean hasChecked(long version) {
+    return version <= linksCheckedThrough || checkedParts.contains(version);
   }
 
   private Set<Long> changersOf(Set<Link> wanted) {

@@ -164,7 +164,7 @@ final class RevertReader {
               .formatted(commit, commit));
     }
     Undo undo = UndoPlan.ofPlainCommit(commit, read.kind, changes, read.books);
-    undo.forEachLink((earlier, later) -> unlinked.add(earlier));
+    undo.links().forEach(link -> unlinked.add(link.before()));
     steps.put(commit, new Step(commit, undo, created, unlinked, read.cancelled));
   }
 }

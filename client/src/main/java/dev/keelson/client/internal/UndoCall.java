@@ -12,7 +12,10 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.UndoParts.Part;
+import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.SealFormat;
+import dev.keelson.client.internal.index.StoredSums;
+import dev.keelson.client.internal.index.UnfinishedUndo;
 import dev.keelson.client.internal.txn.ClientClaims;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.undo.CancelledChanges;
@@ -31,16 +34,11 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code undo}. It makes one commit if that can hold the undo, and otherwise one for
@@ -66,21 +64,15 @@ final class UndoCall {
   private final LaterWork later;
   private final UndoBaselines baselines;
 
-  /** The parts that have been committed, by this call or an earlier one. */
-  private final List<Long> committed = new ArrayList<>();
-
-  /** The objects that the commit created, and that those parts have deleted. */
-  private final Set<Long> gone = new HashSet<>();
+  private final UndoProgress progress;
 
   private long earlierBytes;
-
-  /** Whether only the baselines have the commit. The values must then show the progress. */
-  private boolean isPastHistory;
 
   /** Whether this call has named them. */
   private boolean hasKeptBaselines;
 
-  private UndoCall(Client client, PastReads reads, long commit, CommitRecord record) {
+  private UndoCall(
+      Client client, PastReads reads, long commit, CommitRecord record, boolean isPastHistory) {
     this.client = client;
     this.reads = reads;
     this.commit = commit;
@@ -89,20 +81,21 @@ final class UndoCall {
     books = ClientHistory.bookkeepingAt(reads, commit);
     later = new LaterWork(reads, commit, record);
     baselines = new UndoBaselines(reads, commit);
+    progress = new UndoProgress(reads, commit, record, later, isPastHistory);
   }
 
   /** Returns the number of the last commit that it made. */
   static long run(Client client, PastReads reads, long commit) {
     try {
-      return new UndoCall(client, reads, commit, ClientHistory.wholeRecord(reads, commit)).run();
+      return new UndoCall(client, reads, commit, ClientHistory.wholeRecord(reads, commit), false)
+          .run();
     } catch (SnapshotTooOldException | UndoIncompleteException e) {
       UndoBaselines baselines = new UndoBaselines(reads, commit);
       if (!(e instanceof SnapshotTooOldException || e.getCause() instanceof SnapshotTooOldException)
           || !baselines.exist()) {
         throw e;
       }
-      UndoCall call = new UndoCall(client, reads, commit, baselines.record());
-      call.isPastHistory = true;
+      UndoCall call = new UndoCall(client, reads, commit, baselines.record(), true);
       call.later.goOnPastHistory();
       return call.inPartsOrStop();
     }
@@ -160,13 +153,13 @@ final class UndoCall {
       tidyUp(baselines::drop);
       return last;
     } catch (KeelsonException e) {
-      if (committed.isEmpty() && !isPastHistory && !(e instanceof InDoubtException)) {
+      if (progress.parts.isEmpty() && !progress.isPastHistory && !(e instanceof InDoubtException)) {
         if (hasKeptBaselines) {
           tidyUp(baselines::drop);
         }
         throw e;
       }
-      throw new UndoIncompleteException(commit, committed, e);
+      throw new UndoIncompleteException(commit, progress.parts, e);
     }
   }
 
@@ -184,7 +177,7 @@ final class UndoCall {
     if (earlierBytes > reads.cache().budget.changesBytes) {
       changes = fetch(ids, Limits.TRANSACTION_BYTES);
     }
-    return update(cancelledChangesCheck().andThen(bodyFor(changes, id -> false)));
+    return update(cancelledChangesCheck().andThen(bodyFor(changes, true)));
   }
 
   private Consumer<Tx> cancelledChangesCheck() {
@@ -226,94 +219,105 @@ final class UndoCall {
       }
       List<Part> parts;
       try (Snapshot now = PastView.open(reads, reads.newest())) {
-        parts =
-            plan.divide(
-                now,
-                () ->
-                    isPastHistory
-                        ? objectsBackAt(now.commitNumber())
-                        : objectsPutBackBy(now.commitNumber()),
-                later);
+        parts = plan.divide(now, progress, later);
       }
-      checkUnclaimed(plan);
-      rehearse(plan, cancelledChangesCheck());
-      rehearse(plan, bodyFor(plan.structures(), gone::contains));
-      Undo links = plan.links();
-      for (Part part : parts) {
-        if (part.isHeavy()) {
-          rehearse(plan, bodyFor(plan, links, part, parts));
-        }
-      }
+      check(plan, parts);
       hasKeptBaselines = !baselines.exist();
-      baselines.keep();
+      // The baselines cannot tell which entries release 0.7.0 has left behind.
+      boolean isKept = !plan.catchesUp();
+      if (isKept) {
+        baselines.keep();
+      }
       later.goOnPastHistory();
-      int count = committed.size() + parts.size();
+      int earlier = progress.parts.size();
       for (int i = 0; i < parts.size(); i++) {
-        Consumer<Tx> body = bodyFor(plan, links, parts.get(i), parts);
-        List<Long> linked = linkedBy(plan, links, parts.get(i), i == parts.size() - 1);
-        Undoes undoes =
-            Undoes.of(i == parts.size() - 1 ? Undoes.Kind.LAST_PART : Undoes.Kind.PART, commit);
-        String message = UndoMessages.ofPart(commit, count - parts.size() + i + 1, count);
-        long number =
-            update(
-                tx -> {
-                  body.accept(tx);
-                  checkStillThere(tx, linked.stream().mapToLong(id -> id));
-                  tx.describeUndo(undoes, message, true);
-                });
-        if (number != Commit.NONE) {
-          committed.add(number);
+        String message = UndoMessages.ofPart(commit, earlier + i + 1, earlier + parts.size());
+        commit(plan, parts.get(i), i == parts.size() - 1, message);
+        if (!isKept && parts.get(i).opens()) {
+          baselines.keep();
         }
       }
-      return committed.isEmpty() ? Commit.NONE : committed.getLast();
+      return progress.parts.isEmpty() ? Commit.NONE : progress.parts.getLast();
     }
   }
 
-  /** The objects that a part's roots and entries may lead to. */
-  private List<Long> linkedBy(UndoParts plan, Undo links, Part part, boolean isLast) {
-    if (isLast) {
-      return plan.hasLinks() ? plan.deletedObjects() : List.of();
+  private void check(UndoParts plan, List<Part> parts) {
+    checkUnclaimed(plan);
+    rehearse(plan, cancelledChangesCheck());
+    Undo links =
+        Undo.ofLinks(
+            commit,
+            plan.withoutAbsentIndexes(
+                parts.stream().flatMap(part -> part.links().stream()).toList()));
+    later.checkAllLinks(links.linksAsLeft());
+    Consumer<Tx> structures = bodyFor(plan.structures(), false);
+    rehearse(
+        plan,
+        tx -> {
+          links.putBackLinks(tx, later);
+          noteProgress(tx, plan, true);
+          structures.accept(tx);
+        });
+    for (Part part : parts) {
+      if (part.isHeavy()) {
+        boolean isLast = part.equals(parts.getLast());
+        Consumer<Tx> objects = bodyFor(plan, part, isLast);
+        rehearse(
+            plan,
+            tx -> {
+              if (part.opens()) {
+                plan.open(tx);
+              }
+              Undo.ofLinks(
+                      commit, part.opens() ? part.links() : plan.withoutAbsentIndexes(part.links()))
+                  .putBackLinks(tx, later);
+              objects.accept(tx);
+            });
+      }
     }
-    Set<Long> created = plan.createdIn(part);
-    List<Long> linked = new ArrayList<>();
-    links.forEachLink(
-        (earlier, target) -> {
-          if (created.contains(target)) {
-            linked.add(earlier);
-          }
-        });
-    return linked;
   }
 
-  private LongStream objectsPutBackBy(long now) {
-    later.unfinishedParts().stream().filter(part -> part <= now).forEach(committed::add);
-    List<CommitRecord> records = committed.stream().map(log::record).toList();
-    records.forEach(part -> Arrays.stream(part.deleted()).forEach(gone::add));
-    return records.stream().flatMapToLong(part -> Arrays.stream(ClientHistory.changedBy(part)));
+  private void commit(UndoParts plan, Part part, boolean isLast, String message) {
+    Undo links = Undo.ofLinks(commit, part.links());
+    Consumer<Tx> objects = bodyFor(plan, part, isLast);
+    long[] targets = plan.returnedTargetsOf(part, isLast);
+    Undoes undoes = Undoes.of(isLast ? Undoes.Kind.LAST_PART : Undoes.Kind.PART, commit);
+    AtomicBoolean isChecked = new AtomicBoolean();
+    long number =
+        update(
+            tx -> {
+              if (part.opens()) {
+                plan.open(tx);
+              }
+              links.putBackLinks(tx, later);
+              isChecked.set(
+                  Arrays.stream(tx.writtenIds().toArray())
+                      .allMatch(id -> later.hasChecked(tx.storedVersion(id))));
+              objects.accept(tx);
+              checkStillThere(tx, targets);
+              tx.describeUndo(undoes, message, true);
+            });
+    if (number != Commit.NONE) {
+      progress.parts.add(number);
+      if (isChecked.get()) {
+        later.addCheckedPart(number);
+      }
+    }
   }
 
-  /** Those that have their earlier values, and deleted ones that exist: only an undo does that. */
-  private LongStream objectsBackAt(long now) {
-    long[] ids = ClientHistory.changedBy(record);
-    Set<Long> back = new HashSet<>();
-    Map<Long, byte @Nullable []> present = new HashMap<>();
-    reads.forEachObject(
-        now, ids, (id, copy) -> present.put(id, Undo.fingerprint(id, copy.value())));
-    Arrays.stream(record.deleted()).filter(id -> present.get(id) != null).forEach(back::add);
-    ChangeList.pairWithEarlier(
-        reads,
-        commit - 1,
-        record.written(),
-        present,
-        change -> {
-          if (Arrays.equals(Undo.fingerprint(change.id(), change.before()), change.after())) {
-            back.add(change.id());
-            if (change.before() == null) {
-              gone.add(change.id());
-            }
-          }
-        });
-    return back.stream().mapToLong(id -> id);
+  /** Nothing says how much of a total is for which object, so nobody may read it meanwhile. */
+  private void noteProgress(Tx tx, UndoParts plan, boolean isLast) {
+    tx.prefetch(plan.sums().stream().mapToLong(id -> id).toArray());
+    for (long id : plan.sums()) {
+      if (IndexNodes.isOfSum(tx.get(id))) {
+        StoredSums sums = new StoredSums(tx);
+        UnfinishedUndo next =
+            sums.load(id).unfinishedUndoOf(commit) instanceof UnfinishedUndo undo
+                ? undo.withNextPart()
+                : new UnfinishedUndo(commit, 1);
+        sums.setUnfinished(id, commit, isLast ? null : next);
+      }
+    }
   }
 
   /** A lock, which is brief, is met only by the part that it stops. */
@@ -321,7 +325,7 @@ final class UndoCall {
     if (reads.cache().rights().isRestricted()) {
       return; // It may not list claims, and meets them as it does locks.
     }
-    Set<Long> ofStructures = plan.links().written().boxed().collect(Collectors.toSet());
+    Set<Long> ofStructures = plan.writtenStructures().boxed().collect(Collectors.toSet());
     ClientClaims claims = client.transactions.claims;
     Set<Long> own = claims.list(true).stream().map(Claim::number).collect(Collectors.toSet());
     for (Claim claim : claims.list(false)) {
@@ -337,24 +341,22 @@ final class UndoCall {
     }
   }
 
-  private Consumer<Tx> bodyFor(UndoParts plan, Undo links, Part part, List<Part> parts) {
+  /** All of a part but its roots and entries. */
+  private Consumer<Tx> bodyFor(UndoParts plan, Part part, boolean isLast) {
     List<Change> changes = new ArrayList<>(plan.changesOf(part));
-    Set<Long> created = plan.createdIn(part);
-    if (part.equals(parts.getLast())) {
+    if (isLast) {
       changes.addAll(plan.structures());
-      return bodyFor(
-          changes, id -> gone.contains(id) || (plan.wasCreated(id) && !created.contains(id)));
     }
-    Consumer<Tx> objects = bodyFor(changes, id -> false);
+    Consumer<Tx> body = bodyFor(changes, false);
     return tx -> {
-      if (!created.isEmpty()) {
-        links.revertLinksTo(tx, created::contains, later);
+      if (isLast || part.isChange()) {
+        noteProgress(tx, plan, isLast);
       }
-      objects.accept(tx);
+      body.accept(tx);
     };
   }
 
-  private Consumer<Tx> bodyFor(List<Change> changes, LongPredicate isUnlinked) {
+  private Consumer<Tx> bodyFor(List<Change> changes, boolean withLinks) {
     return UndoPlan.of(
         commit,
         UndoLog.claimedKind(record),
@@ -362,7 +364,7 @@ final class UndoCall {
         books,
         new Alternatives(client.transactions, reads.cache()),
         later,
-        isUnlinked);
+        withLinks);
   }
 
   /** Throws what a part would, without committing it. Earlier parts will move pending objects. */
@@ -400,9 +402,7 @@ final class UndoCall {
    * Stops before a root or an entry returns for an object that an earlier part has brought back,
    * and that a colleague has deleted again.
    */
-  private void checkStillThere(Tx tx, LongStream objects) {
-    long[] deleted = LongStream.of(record.deleted()).sorted().toArray();
-    long[] returned = objects.filter(id -> Arrays.binarySearch(deleted, id) >= 0).toArray();
+  private void checkStillThere(Tx tx, long[] returned) {
     List<Long> missing = tx.findAbsent(returned);
     if (!missing.isEmpty()) {
       throw new UndoRefusedException(commit, missing, List.of());

@@ -11,6 +11,10 @@ import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.table.TableChanges;
 import dev.keelson.client.internal.table.UndoConstraints;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.undo.DeletedStructures;
+import dev.keelson.client.internal.undo.Link;
+import dev.keelson.client.internal.undo.LinkChange;
 import dev.keelson.client.internal.undo.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
@@ -20,73 +24,62 @@ import dev.keelson.protocol.Undoes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the undo of a commit into parts that each fit a transaction and keep the tables'
  * constraints. It keeps no object's value.
  *
- * <p>Deleted objects return first, then replaced ones, and then created ones go, unless a
- * constraint needs another order. A root or an entry that leads to a created object is put back as
- * that goes. The last part has the rest of the <i>structures</i>: all that the commit did to roots,
- * indexes, sets, sums, tables' definitions and alternatives. So none of those ever leads to an
- * object that the undo has yet to bring back, or has deleted.
+ * <p>The first part brings back the {@link DeletedStructures}. Deleted objects return first, then
+ * replaced ones, and then created ones go, unless a constraint or a reference needs another order.
+ * An entry changes together with the objects that it leads to before and after, and a root as the
+ * created object goes that it leads to. The last part has the rest of the <i>structures</i>: all
+ * that the commit did to roots, indexes, sets, sums, tables' definitions and alternatives. So none
+ * of those ever leads to an object that the undo has yet to bring back, or has deleted.
  */
 final class UndoParts {
   private static final long MOST_PART_BYTES = Limits.TRANSACTION_BYTES / 4;
 
-  // What a write, and the leaf that a key goes into, are reckoned to add to a transaction.
-  private static final int WRITE_BYTES = 256;
-  private static final int KEY_BYTES = 4096;
-
   /**
-   * The objects of one commit.
+   * The objects, roots and entries of one commit.
    *
    * @param isHeavy whether it is over a part's usual size, and so may not fit a transaction
+   * @param isChange false if the commit had left all these objects as they were
+   * @param opens whether the deleted structures return with it
    */
-  record Part(long[] ids, boolean isHeavy) {}
-
-  /** An object that is still to be put back. */
-  private static final class Pending {
-    final long id;
-    final byte @Nullable [] fingerprint;
-    final long table;
-
-    /** Those that must not be put back later than this one. */
-    final List<Pending> needs = new ArrayList<>();
-
-    boolean wasCreated;
-    long earlierBytes;
-    long weight;
-
-    Pending(long id, byte @Nullable [] later) {
-      this.id = id;
-      fingerprint = Undo.fingerprint(id, later);
-      table = Membership.tableOf(later);
-      weight = WRITE_BYTES + ChangeList.lengthOf(later);
-    }
-
-    int turn() {
-      return wasCreated ? 2 : fingerprint != null ? 1 : 0;
-    }
-  }
+  record Part(
+      long[] ids, List<LinkChange> links, boolean isHeavy, boolean isChange, boolean opens) {}
 
   private final PastReads reads;
   private final long commit;
-  private final Map<Long, Pending> pending = new TreeMap<>();
+  private final Map<Long, PendingObject> pending = new TreeMap<>();
   private final List<Change> structures = new ArrayList<>();
-  private final List<Long> deletedObjects = new ArrayList<>();
-  private final Pending last = new Pending(0, null);
+  private final DeletedStructures deletedStructures;
+  private final Undo ofStructures;
+  private final Set<Long> objects;
+  private final Set<Long> deletedObjects = new HashSet<>();
+  private final PendingObject last = new PendingObject(0, null);
+  private final UndoOrder order = new UndoOrder(pending, last);
+  private final long roomBytes;
+
+  /** The roots and entries that wait for pending objects or the last part. */
+  private final List<LinkChange> links = new ArrayList<>();
+
+  /** Those whose objects are back already. */
+  private List<LinkChange> leftBehind = List.of();
+
+  private boolean isOpened;
 
   /** Sorts the commit's objects from its structures. */
   UndoParts(PastReads reads, long commit, long[] written, long[] deleted, Bookkeeping books) {
@@ -103,15 +96,19 @@ final class UndoParts {
           } else if (isStructure(id, value, books)) {
             later.put(id, Undo.fingerprint(id, value));
           } else {
-            pending.put(id, new Pending(id, value));
+            pending.put(id, new PendingObject(id, value));
           }
         });
-    Arrays.stream(deleted).forEach(id -> pending.put(id, new Pending(id, null)));
+    Arrays.stream(deleted).forEach(id -> pending.put(id, new PendingObject(id, null)));
     ChangeList.pairWithEarlier(reads, commit - 1, idsOf(later.keySet()), later, this::addStructure);
     sortDeleted(deleted, books);
+    objects = Set.copyOf(pending.keySet());
+    deletedStructures = new DeletedStructures(commit, structures());
+    structures.removeIf(change -> deletedStructures.contains(change.id()));
+    ofStructures = new Undo(commit, Undoes.Kind.NOTHING, structures());
+    roomBytes = Math.min(MOST_PART_BYTES, reads.cache().budget.changesBytes / 4);
   }
 
-  /** A deleted index returns whole, or undoing one part would leave it with some of its nodes. */
   private void sortDeleted(long[] deleted, Bookkeeping books) {
     List<Long> tableNodes = new ArrayList<>();
 
@@ -157,34 +154,64 @@ final class UndoParts {
     }
   }
 
+  /** Those that return with the last part. */
   List<Change> structures() {
     return ChangeList.inOrder(structures);
   }
 
-  /** Whether the commit changed any root, index or set. */
-  boolean hasLinks() {
-    return structures.stream()
-        .anyMatch(
-            change -> !IndexNodes.isOfSum(change.before()) && !IndexNodes.isOfSum(change.after()));
+  /** The objects, indexes and sums of those that the undo writes. */
+  LongStream writtenStructures() {
+    return ofStructures.written();
   }
 
-  /** The ordinary objects that the commit deleted. */
-  List<Long> deletedObjects() {
-    return deletedObjects;
+  /** The sums whose totals are right only once the last part has been committed. */
+  List<Long> sums() {
+    return Stream.of(
+            ofStructures.sumsAddedTo(), ofStructures.sumsCreated(), deletedStructures.sums())
+        .flatMap(List::stream)
+        .toList();
   }
 
-  /** The undo of the structures, for its roots and entries. */
-  Undo links() {
-    return new Undo(commit, Undoes.Kind.NOTHING, structures());
+  /** Leaves out the entries of the indexes that have yet to return. */
+  List<LinkChange> withoutAbsentIndexes(List<LinkChange> some) {
+    return some.stream()
+        .filter(
+            each ->
+                isOpened
+                    || !(each.link() instanceof Link.Key key
+                        && deletedStructures.contains(key.index().root())))
+        .toList();
   }
 
-  /** The objects that a part deletes. */
-  Set<Long> createdIn(Part part) {
-    return Arrays.stream(part.ids).filter(this::wasCreated).boxed().collect(Collectors.toSet());
+  /** Whether release 0.7.0 has begun the undo, and left entries for the last part. */
+  boolean catchesUp() {
+    return !leftBehind.isEmpty();
   }
 
-  boolean wasCreated(long id) {
-    return isPending(id) && pending(id).wasCreated;
+  /** Brings back the deleted structures, unless an earlier call has. */
+  void open(Tx tx) {
+    if (!isOpened) {
+      deletedStructures.bringBack(tx, this::isPendingChange);
+    }
+  }
+
+  /** The objects that the commit deleted, and that a part's roots and entries may lead to. */
+  long[] returnedTargetsOf(Part part, boolean isLast) {
+    Stream<LinkChange> all = part.links.stream();
+    if (part.opens && !isOpened) {
+      LongPredicate isBack = id -> deletedObjects.contains(id) && !isPending(id);
+      all = Stream.concat(all, deletedStructures.entriesLeadingTo(isBack).stream());
+    }
+    return (isLast && ofStructures.restoresNodes()
+            ? deletedObjects.stream()
+            : all.map(LinkChange::before).filter(deletedObjects::contains))
+        .mapToLong(id -> id)
+        .distinct()
+        .toArray();
+  }
+
+  private boolean isPendingChange(long id) {
+    return isPending(id) && pending(id).isChange;
   }
 
   boolean isPending(long id) {
@@ -202,12 +229,9 @@ final class UndoParts {
 
   /**
    * Refuses if later work is in the way of any object, and otherwise returns the parts in order.
-   *
-   * @param done gives the objects that earlier parts have put back. Whatever has become of them
-   *     since is later work, and stays. It is asked only if any object has been written since.
    */
-  List<Part> divide(Snapshot now, Supplier<LongStream> done, Undo.LogCheck log) {
-    checkUnchanged(now.commitNumber(), done, log);
+  List<Part> divide(Snapshot now, UndoProgress progress, Undo.LogCheck log) {
+    checkUnchanged(now.commitNumber(), progress, log);
     try {
       weighAndCheckTables(now);
     } catch (ConstraintException e) {
@@ -215,34 +239,32 @@ final class UndoParts {
     } catch (NoSuchObjectException | IllegalArgumentException e) {
       throw Undo.refusal(commit, e, List.of());
     }
-    orderLinks();
-    pending.values().stream()
-        .sorted(Comparator.comparingInt(Pending::turn))
-        .forEach(last.needs::add);
-    return pack(DependencyOrder.groups(List.of(last), object -> object.needs));
+    findLinks(now, progress);
+    order.orderByLinks(
+        links,
+        structures.stream().map(Change::id).collect(Collectors.toSet()),
+        ofStructures.hasUnknownLinks());
+    return pack(order.finish(roomBytes));
   }
 
-  private void orderLinks() {
-    Undo links = links();
-    Set<Long> ofStructures = structures.stream().map(Change::id).collect(Collectors.toSet());
-    links.forEachLink(
-        (earlier, later) -> {
-          if (wasCreated(later)) {
-            Pending object = pending(later);
-            object.weight += KEY_BYTES;
-            if (isPending(earlier) || ofStructures.contains(earlier)) {
-              object.needs.add(pending.getOrDefault(earlier, last));
-            }
-          }
-        });
-    if (links.hasUnknownLinks()) {
-      pending.values().stream()
-          .filter(object -> object.wasCreated)
-          .forEach(object -> object.needs.add(last));
+  private void findLinks(Snapshot now, UndoProgress progress) {
+    LongPredicate isBack = id -> objects.contains(id) && progress.hasPutBack(id);
+    List<LinkChange> ofReturned = new ArrayList<>();
+    for (LinkChange each : ofStructures.links()) {
+      boolean hadItsTurn =
+          each.link() instanceof Link.Root
+              ? isBack.test(each.after()) && progress.hasDeleted(each.after())
+              : order.awaitedBy(each).isEmpty()
+                  && (isBack.test(each.before()) || isBack.test(each.after()));
+      (hadItsTurn ? ofReturned : links).add(each);
     }
+    leftBehind = progress.leftBehind(ofReturned, objects::contains);
+    isOpened = deletedStructures.includesAny(progress::hasPutBack);
+    links.addAll(deletedStructures.entriesLeadingTo(this::isPendingChange));
+    links.removeIf(each -> progress.showsAsBack(each, now));
   }
 
-  private void checkUnchanged(long now, Supplier<LongStream> done, Undo.LogCheck log) {
+  private void checkUnchanged(long now, UndoProgress progress, Undo.LogCheck log) {
     List<Long> changed = new ArrayList<>();
     List<Long> rewritten = new ArrayList<>();
     reads.forEachObject(
@@ -257,7 +279,8 @@ final class UndoParts {
           }
         });
     if (!rewritten.isEmpty()) {
-      done.get().forEach(pending::remove);
+      progress.read(now);
+      pending.keySet().removeIf(progress::hasPutBack);
     }
     List<Long> inTheWay = changed.stream().filter(this::isPending).sorted().toList();
     if (!inTheWay.isEmpty()) {
@@ -277,12 +300,16 @@ final class UndoParts {
         idsOf(pending.keySet()),
         new HashMap<>(),
         change -> {
-          Pending object = pending(change.id());
+          PendingObject object = pending(change.id());
           int keys = constraints.add(object.id, object.table, change.before());
           object.wasCreated = change.before() == null && object.fingerprint != null;
+          object.isChange =
+              !Arrays.equals(Undo.fingerprint(object.id, change.before()), object.fingerprint);
+          order.orderByEarlierValue(object, change.before());
           object.earlierBytes = ChangeList.lengthOf(change.before());
           object.weight +=
-              object.earlierBytes + (long) KEY_BYTES * Math.max(keys, object.table == 0 ? 0 : 1);
+              object.earlierBytes
+                  + (long) PendingObject.KEY_BYTES * Math.max(keys, object.table == 0 ? 0 : 1);
         });
     constraints.complete();
     List<Change> definitions =
@@ -296,30 +323,62 @@ final class UndoParts {
   }
 
   /** Fills the last part first, so that as much as can changes together with the structures. */
-  private List<Part> pack(List<List<Pending>> groups) {
-    long room = Math.min(MOST_PART_BYTES, reads.cache().budget.changesBytes / 4);
-    List<Part> parts = new ArrayList<>();
-    List<Long> ids = new ArrayList<>();
+  private List<Part> pack(List<List<PendingObject>> groups) {
+    // Only a part that writes something can record that the undo has ended.
+    boolean hasEnd = leavesStructuresToLast();
+    PendingObject first =
+        groups.stream().flatMap(List::stream).filter(one -> one.isChange).findFirst().orElse(last);
+    first.weight +=
+        (isOpened ? 0 : deletedStructures.bytes())
+            + (long) PendingObject.KEY_BYTES * leftBehind.size();
+    List<List<PendingObject>> contents = new ArrayList<>(List.of(new ArrayList<>()));
     long weight = 0;
-    for (List<Pending> group : groups.reversed()) {
+    for (List<PendingObject> group : groups.reversed()) {
       if (group.stream().mapToLong(object -> object.earlierBytes).sum()
           > Limits.TRANSACTION_BYTES) {
         throw tooLarge(
             "%d objects that constraints tie together, such as object %d,"
                 .formatted(group.size(), group.getLast().id));
       }
-      long more = group.stream().mapToLong(object -> object.weight).sum();
-      boolean isEmpty = ids.isEmpty() && (weight == 0 || structures.isEmpty());
-      if (!isEmpty && weight + more > room) {
-        parts.add(new Part(idsOf(ids), weight > room));
-        ids.clear();
+      if (hasEnd && weight > 0 && weight + PendingObject.weightOf(group) > roomBytes) {
+        contents.add(new ArrayList<>());
         weight = 0;
       }
-      group.stream().filter(object -> object != last).forEach(object -> ids.add(object.id));
-      weight += more;
+      contents.getLast().addAll(group);
+      weight += PendingObject.weightOf(group);
+      hasEnd |= group.stream().anyMatch(object -> object.isChange);
     }
-    parts.add(new Part(idsOf(ids), weight > room));
-    return parts.reversed();
+    return withLinks(contents.reversed(), first);
+  }
+
+  private boolean leavesStructuresToLast() {
+    return !sums().isEmpty()
+        || ofStructures.restoresNodes()
+        || links.stream().anyMatch(link -> order.awaitedBy(link).isEmpty())
+        || structures.stream()
+            .anyMatch(
+                each ->
+                    Membership.isInternal(each.before()) || Membership.isInternal(each.after()));
+  }
+
+  private List<Part> withLinks(List<List<PendingObject>> contents, PendingObject first) {
+    List<Part> parts = new ArrayList<>();
+    for (List<PendingObject> content : contents) {
+      content.forEach(object -> object.part = parts.size());
+      parts.add(
+          new Part(
+              content.stream().filter(one -> one != last).mapToLong(one -> one.id).toArray(),
+              new ArrayList<>(),
+              PendingObject.weightOf(content) > roomBytes,
+              content.stream().anyMatch(one -> one.isChange),
+              content.contains(first)));
+    }
+    parts.get(first.part).links.addAll(leftBehind);
+    for (LinkChange link : links) {
+      int part = order.awaitedBy(link).stream().mapToInt(one -> one.part).max().orElse(last.part);
+      parts.get(part).links.add(link);
+    }
+    return parts;
   }
 
   LimitExceededException tooLarge(String what) {
@@ -329,7 +388,7 @@ final class UndoParts {
             .formatted(commit, what, commit - 1));
   }
 
-  private Pending pending(long id) {
+  private PendingObject pending(long id) {
     return Objects.requireNonNull(pending.get(id));
   }
 

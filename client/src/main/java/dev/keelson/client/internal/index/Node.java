@@ -35,6 +35,11 @@ public final class Node {
     return root;
   }
 
+  /** Whether it shows that it is the top of an index, if stored under this id. */
+  public boolean isRoot(long id) {
+    return root == id || (root == 0 && size() == 0);
+  }
+
   public Node withRoot(long index) {
     return new Node(height, keys, ids, index);
   }

@@ -2,10 +2,13 @@ package dev.keelson.client.internal.index;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Contention;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,15 @@ public final class StoredSums {
         : List.of();
   }
 
+  /** Refuses while an undo has put back only some of what the total is about. */
   public long total(long id) {
+    if (load(id).undoUnderWay().orElse(null) instanceof UnfinishedUndo undo) {
+      throw new UndoIncompleteException(undo.commit(), id);
+    }
+    return storedTotal(id);
+  }
+
+  public long storedTotal(long id) {
     SumObject root = load(id);
     if (!root.parts().isEmpty()) {
       view.prefetch(root.parts().stream().mapToLong(part -> part).toArray());
@@ -61,7 +72,7 @@ public final class StoredSums {
     if (amount == 0 || addToPart(root, amount)) {
       return;
     }
-    long total = Changes.plus(id, total(id), amount);
+    long total = Changes.plus(id, storedTotal(id), amount);
     for (long part : root.parts()) {
       if (loadAny(part).value() != 0) {
         put(part, loadAny(part).withValue(0));
@@ -71,16 +82,31 @@ public final class StoredSums {
         root.parts().isEmpty()
             && Contention.of(view) instanceof Contention tx
             && tx.isContested(id);
-    put(id, new SumObject(total, 0, spreads ? createParts(id) : root.parts(), root.undone()));
+    List<Long> parts = spreads ? createParts(id) : root.parts();
+    put(id, new SumObject(total, 0, parts, root.undone(), root.unfinished()));
   }
 
   public void setUndone(long id, List<Long> commits) {
     SumObject root = load(id);
-    put(id, new SumObject(root.value(), 0, root.parts(), commits));
+    put(id, new SumObject(root.value(), 0, root.parts(), commits, root.unfinished()));
+  }
+
+  /** Says how far the undo of a commit has come, or given null that none is under way. */
+  public void setUnfinished(long id, long commit, @Nullable UnfinishedUndo undo) {
+    SumObject root = load(id);
+    List<UnfinishedUndo> all =
+        Stream.concat(
+                root.unfinished().stream().filter(each -> each.commit() != commit),
+                Stream.ofNullable(undo))
+            .sorted(Comparator.comparingLong(UnfinishedUndo::toNote))
+            .toList();
+    if (!all.equals(root.unfinished())) {
+      put(id, new SumObject(root.value(), 0, root.parts(), root.undone(), all));
+    }
   }
 
   public void delete(long id) {
-    total(id);
+    storedTotal(id);
     load(id).parts().forEach(transaction()::delete);
     transaction().delete(id);
   }
@@ -120,7 +146,7 @@ public final class StoredSums {
   }
 
   private List<Long> createParts(long id) {
-    byte[] zero = form.encode(new SumObject(0, id, List.of(), List.of()));
+    byte[] zero = form.encode(new SumObject(0, id, List.of(), List.of(), List.of()));
     List<Long> parts = new ArrayList<>(List.of(transaction().createApart(zero, id)));
     while (parts.size() < PARTS) {
       parts.add(transaction().create(zero, parts.getLast()));

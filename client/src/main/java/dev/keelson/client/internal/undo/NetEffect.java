@@ -7,7 +7,6 @@ import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.format.Membership;
 import dev.keelson.client.internal.format.SealFormat;
 import dev.keelson.client.internal.index.EntryDifference;
-import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
@@ -191,12 +190,9 @@ final class NetEffect {
   }
 
   private static boolean deletesIndex(Change change) {
-    if (change.after() != null || !(change.before() instanceof byte[] value)) {
-      return false;
-    }
-    StoredForms forms = StoredForms.installed();
-    Node node = forms.nodes(forms.typeOf(value)).decode(value);
-    return node.root() == change.id() || (node.root() == 0 && node.size() == 0);
+    return change.after() == null
+        && change.before() instanceof byte[] value
+        && PastNodes.nodeIn(value).isRoot(change.id());
   }
 
   private void addLink(Link link, long before, long after) {

@@ -200,6 +200,10 @@ final class PastNodes {
     } else if (value == null || !IndexNodes.isNode(value)) {
       return Node.EMPTY;
     }
+    return nodeIn(value);
+  }
+
+  static Node nodeIn(byte[] value) {
     StoredForms forms = StoredForms.installed();
     return forms.nodes(forms.typeOf(value)).decode(value);
   }

@@ -1,16 +1,19 @@
 package dev.keelson.client.internal.undo;
 
 import dev.keelson.client.History;
+import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
+import dev.keelson.client.internal.index.UnfinishedUndo;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a commit did to the objects of one sum, and how an {@link Undo} takes that back. */
@@ -46,7 +49,10 @@ final class SumChange {
   /** Deletes the sum if it has its first total, and tells whether it has. */
   boolean revertCreation(Tx tx) {
     StoredSums sums = new StoredSums(tx);
-    boolean stands = IndexNodes.isOfSum(tx.get(id)) && sums.total(id) == added();
+    boolean stands =
+        IndexNodes.isOfSum(tx.get(id))
+            && sums.storedTotal(id) == added()
+            && sums.load(id).unfinished().equals(rootAfter().unfinished());
     if (stands) {
       sums.delete(id);
     }
@@ -64,12 +70,41 @@ final class SumChange {
     sums.add(id, -added);
   }
 
+  /** If the commit is a part of an undo, makes the sum say again how far that had come before. */
+  void revertProgress(Tx tx, long commit) {
+    StoredSums sums = new StoredSums(tx);
+    List<UnfinishedUndo> undos = new ArrayList<>(rootBefore().unfinished());
+    undos.addAll(rootAfter().unfinished());
+    for (long whole : undos.stream().map(UnfinishedUndo::commit).distinct().toList()) {
+      UnfinishedUndo before = rootBefore().unfinishedUndoOf(whole);
+      UnfinishedUndo after = rootAfter().unfinishedUndoOf(whole);
+      if (Objects.equals(before, after)) {
+        continue;
+      } else if (!Objects.equals(sums.load(id).unfinishedUndoOf(whole), after)) {
+        throw new UndoRefusedException(
+            commit,
+            "The undo of commit %d, which changes Sum#%d, is no longer as it left it. Undo the parts newest first"
+                .formatted(whole, id),
+            List.of(id));
+      }
+      sums.setUnfinished(id, whole, before);
+    }
+  }
+
   List<Long> notesBefore() {
-    return decode(root == null ? null : root.before()).undone();
+    return rootBefore().undone();
   }
 
   List<Long> notesAfter() {
-    return decode(root == null ? null : root.after()).undone();
+    return rootAfter().undone();
+  }
+
+  private SumObject rootBefore() {
+    return decode(root == null ? null : root.before());
+  }
+
+  private SumObject rootAfter() {
+    return decode(root == null ? null : root.after());
   }
 
   /** What it added, or created or deleted the sum with. An overflow wraps around. */

@@ -4,8 +4,10 @@ import dev.keelson.client.internal.format.IndexNodes;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
 import dev.keelson.client.internal.txn.Tx;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -17,8 +19,6 @@ import java.util.TreeSet;
  * by that list alone unless it is full, so it stays full.
  */
 public final class SumNotes {
-  private static final int MOST = 1000;
-
   private final Tx tx;
   private final Map<Long, TreeSet<Long>> notes = new TreeMap<>();
 
@@ -35,7 +35,7 @@ public final class SumNotes {
     List<Long> notes = now.undone();
     return change.notesBefore().equals(change.notesAfter())
         && !notes.contains(commit)
-        && (notes.size() < MOST || commit > notes.getFirst());
+        && (now.hasAllNotes() || notes.stream().anyMatch(oldest -> oldest < commit));
   }
 
   /** Notes the undo of a commit. If that was an undo itself, its own notes are reversed. */
@@ -45,15 +45,21 @@ public final class SumNotes {
     List<Long> before = change.notesBefore();
     List<Long> after = change.notesAfter();
     if (!before.equals(after)) {
-      if (ofSum.size() < MOST) {
-        after.forEach(ofSum::remove);
+      if (ofSum.size() < SumObject.MOST_NOTES) {
+        without(after, before).forEach(ofSum::remove);
       }
-      ofSum.addAll(before);
+      ofSum.addAll(without(before, after));
     }
     ofSum.add(commit);
-    while (ofSum.size() > MOST) {
+    while (ofSum.size() > SumObject.MOST_NOTES) {
       ofSum.removeFirst();
     }
+  }
+
+  private static Set<Long> without(List<Long> some, List<Long> others) {
+    Set<Long> rest = new HashSet<>(some);
+    others.forEach(rest::remove);
+    return rest;
   }
 
   public void write() {

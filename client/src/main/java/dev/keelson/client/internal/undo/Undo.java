@@ -39,7 +39,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,6 +68,9 @@ public final class Undo {
      * @param left what the commit made each lead to
      */
     void checkLinks(Map<Link, Long> left);
+
+    /** Whether a leaf or a bucket with this version is known to hide no such change. */
+    boolean hasChecked(long version);
   }
 
   private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
@@ -84,7 +86,7 @@ public final class Undo {
 
   private final List<SumChange> createdSums = new ArrayList<>();
   private final List<SumChange> additions = new ArrayList<>();
-  private final Collection<EntryDifference> indexes;
+  private final List<EntryDifference> indexes = new ArrayList<>();
 
   /**
    * Nodes that cannot be reversed by entry. Their bytes do not show their range of keys, so they
@@ -99,8 +101,6 @@ public final class Undo {
 
   /** Those that it wrote only to {@linkplain #leaveTrace leave a trace}, if it took others back. */
   private final List<History.Change> traces;
-
-  private LongPredicate linksLeft = target -> true;
 
   private final List<Long> changedObjects = new ArrayList<>();
   private final List<String> changedRoots = new ArrayList<>();
@@ -136,13 +136,30 @@ public final class Undo {
     addSums(sums);
     Optional<IndexChanges> byEntry =
         StoredForms.ifInstalled().flatMap(forms -> IndexChanges.of(nodes, forms));
-    indexes = byEntry.map(IndexChanges::differences).orElse(List.of());
+    byEntry.map(IndexChanges::differences).ifPresent(indexes::addAll);
     byEntry.ifPresentOrElse(
         sorted ->
             nodes.stream()
                 .filter(node -> !sorted.covered().contains(node.id()))
                 .forEach(ofDeleted::add),
         () -> wholeNodes.addAll(nodes));
+  }
+
+  /** The undo of only some of a commit's roots and entries, for {@link #putBackLinks}. */
+  public static Undo ofLinks(long commit, Collection<LinkChange> links) {
+    Undo undo = new Undo(commit, Kind.NOTHING, List.of());
+    Map<IndexId, EntryDifference> differences = new LinkedHashMap<>();
+    for (LinkChange each : links) {
+      if (each.link() instanceof Link.Root(String name)) {
+        undo.roots.add(new RootChange(name, orNull(each.before()), orNull(each.after())));
+      } else if (each.link() instanceof Link.Key(IndexId index, Object key)) {
+        EntryDifference difference = differences.computeIfAbsent(index, EntryDifference::new);
+        difference.before().put(key, each.before());
+        difference.after().put(key, each.after());
+      }
+    }
+    undo.indexes.addAll(differences.values());
+    return undo;
   }
 
   /** Name by name, since unrelated names share an object. The library's own roots stay. */
@@ -215,6 +232,10 @@ public final class Undo {
     return additions.stream().map(sum -> sum.id).toList();
   }
 
+  public List<Long> sumsCreated() {
+    return createdSums.stream().map(sum -> sum.id).toList();
+  }
+
   public List<String> rootNames() {
     return roots.stream().map(RootChange::name).toList();
   }
@@ -238,77 +259,91 @@ public final class Undo {
         .flatMapToLong(each -> each);
   }
 
-  /** Tells of each root and entry that the commit changed what it led to before and after, or 0. */
-  public void forEachLink(BiConsumer<Long, Long> each) {
-    roots.forEach(root -> each.accept(orZero(root.before), orZero(root.after)));
-    for (EntryDifference index : indexes) {
-      index.after().forEach((key, id) -> each.accept(orZero(index.before().get(key)), id));
+  /** The roots and entries that the commit changed. */
+  public List<LinkChange> links() {
+    List<LinkChange> links = new ArrayList<>();
+    for (RootChange root : roots) {
+      links.add(new LinkChange(new Link.Root(root.name), orZero(root.before), orZero(root.after)));
     }
-  }
-
-  /** The roots and entries that the commit changed, each with what it then led to, or 0. */
-  public Map<Link, Long> linksAsLeft() {
-    Map<Link, Long> links = new LinkedHashMap<>();
-    roots.forEach(root -> links.put(new Link.Root(root.name), orZero(root.after)));
     for (EntryDifference each : indexes) {
-      each.after().forEach((key, id) -> links.put(new Link.Key(each.index, key), id));
+      each.after()
+          .forEach(
+              (key, id) ->
+                  links.add(
+                      new LinkChange(
+                          new Link.Key(each.index, key), orZero(each.before().get(key)), id)));
     }
     return links;
   }
 
-  /**
-   * Those of them that lead to these targets, and whose bucket or leaf has been written since the
-   * commit. Comes before any write.
-   */
-  private Map<Link, Long> rewrittenLinks(Tx tx, LongPredicate targets) {
+  /** The same, each with what it then led to, or 0. */
+  public Map<Link, Long> linksAsLeft() {
+    Map<Link, Long> left = new LinkedHashMap<>();
+    links().forEach(each -> left.put(each.link(), each.after()));
+    return left;
+  }
+
+  /** Those of them whose bucket or leaf may hide later work. Comes before any write. */
+  private Map<Link, Long> rewrittenLinks(Tx tx, LogCheck log) {
     Map<Link, Long> links = new LinkedHashMap<>();
     for (RootChange root : roots) {
-      if (targets.test(orZero(root.after))
-          && tx.storedVersion(Roots.bucketOf(root.name)) > commit) {
+      if (!log.hasChecked(tx.storedVersion(Roots.bucketOf(root.name)))) {
         links.put(new Link.Root(root.name), orZero(root.after));
       }
     }
     for (EntryDifference each : indexes) {
-      NavigableMap<Object, Long> after = entriesLeadingTo(targets, each);
-      if (!after.isEmpty() && tx.get(each.index.root()) != null) {
+      if (!each.after().isEmpty() && tx.get(each.index.root()) != null) {
         Tree tree = new Tree(tx, each.index);
-        tree.prefetchLeaves(after.keySet());
-        after.keySet().removeIf(key -> tx.storedVersion(tree.leafFor(key).id()) <= commit);
-        after.forEach((key, id) -> links.put(new Link.Key(each.index, key), id));
+        tree.prefetchLeaves(each.after().keySet());
+        each.after()
+            .forEach(
+                (key, id) -> {
+                  if (!log.hasChecked(tx.storedVersion(tree.leafFor(key).id()))) {
+                    links.put(new Link.Key(each.index, key), id);
+                  }
+                });
       }
     }
     return links;
-  }
-
-  private static NavigableMap<Object, Long> entriesLeadingTo(
-      LongPredicate targets, EntryDifference difference) {
-    NavigableMap<Object, Long> after = new TreeMap<>(difference.after());
-    after.values().removeIf(id -> !targets.test(id));
-    return after;
   }
 
   private static long orZero(@Nullable Long id) {
     return id == null ? 0 : id;
   }
 
-  /** Whether it changed entries that {@link #forEachLink} cannot tell of. */
+  private static @Nullable Long orNull(long id) {
+    return id == 0 ? null : id;
+  }
+
+  /** Whether it changed entries that {@link #links} cannot tell of, in nodes that remained. */
   public boolean hasUnknownLinks() {
     return !wholeNodes.isEmpty();
   }
 
-  /** Puts back only the roots and entries that the commit made lead to these objects. */
-  public void revertLinksTo(Tx tx, LongPredicate targets, LogCheck log) {
+  /** Whether it puts back any node of an index or a set as it was, with all its entries. */
+  public boolean restoresNodes() {
+    return hasUnknownLinks() || ofDeleted.stream().anyMatch(one -> IndexNodes.isNode(one.before()));
+  }
+
+  /** Puts back only the roots and entries. */
+  public void putBackLinks(Tx tx, LogCheck log) {
     forgetChanged();
-    Map<Link, Long> rewritten = rewrittenLinks(tx, targets);
-    revertRoots(tx, targets);
-    indexes.forEach(difference -> revertEntries(tx, difference, targets, id -> false));
+    prefetch(tx);
+    Map<Link, Long> rewritten = rewrittenLinks(tx, log);
+    roots.forEach(root -> revertRoot(tx, root));
+    indexes.forEach(difference -> revertEntries(tx, difference, id -> false));
     checkNoneChanged();
     log.checkLinks(rewritten);
   }
 
-  /** Leaves out what {@link #revertLinksTo} puts back in another transaction. */
-  public void skipLinksTo(LongPredicate targets) {
-    linksLeft = targets.negate();
+  /** Leaves the roots and entries to {@link #ofLinks}. An index that was created still goes. */
+  public void skipLinks() {
+    roots.clear();
+    for (EntryDifference each : indexes) {
+      each.before().clear();
+      each.after().clear();
+    }
+    indexes.removeIf(not(EntryDifference::isCreation));
   }
 
   /**
@@ -338,7 +373,7 @@ public final class Undo {
         ordinaryObjects().filter(id -> tx.storedVersion(id) != commit).boxed().toList();
     boolean isInForce = rewritten.isEmpty() && showsNoUndo(tx);
     List<Long> noted = sumsThatNoteIt(tx);
-    Map<Link, Long> links = rewrittenLinks(tx, linksLeft);
+    Map<Link, Long> links = rewrittenLinks(tx, log);
     objects.forEach(change -> revert(tx, change));
     revertStructures(tx, id -> false);
     if (!isInForce) {
@@ -434,11 +469,11 @@ public final class Undo {
 
   private void revertStructures(Tx tx, LongPredicate isTidied) {
     ofDeleted.forEach(change -> revert(tx, change));
-    revertRoots(tx, linksLeft);
+    roots.forEach(root -> revertRoot(tx, root));
     changedObjects.addAll(tables.changedSince(tx));
     revertWholeNodes(tx);
     for (EntryDifference difference : indexes) {
-      if (revertEntries(tx, difference, linksLeft, isTidied) && difference.isCreation()) {
+      if (revertEntries(tx, difference, isTidied) && difference.isCreation()) {
         deleteIndex(tx, difference.index);
       }
     }
@@ -448,6 +483,7 @@ public final class Undo {
 
   private void revertAdditions(Tx tx, SumNotes notes) {
     for (SumChange sum : additions) {
+      sum.revertProgress(tx, commit);
       notes.add(commit, sum);
       sum.revertAddition(tx);
     }
@@ -512,14 +548,13 @@ public final class Undo {
   }
 
   /** Tells whether nothing was in the way. */
-  private boolean revertEntries(
-      Tx tx, EntryDifference difference, LongPredicate targets, LongPredicate isTidied) {
+  private boolean revertEntries(Tx tx, EntryDifference difference, LongPredicate isTidied) {
     IndexId index = difference.index;
     if (tx.get(index.root()) == null) {
       changedObjects.add(index.root());
       return false;
     }
-    NavigableMap<Object, Long> after = entriesLeadingTo(targets, difference);
+    NavigableMap<Object, Long> after = new TreeMap<>(difference.after());
     Tree tree = new Tree(tx, index);
     tree.prefetchLeaves(after.keySet());
     after
@@ -582,17 +617,11 @@ public final class Undo {
     }
   }
 
-  private static boolean isOfSum(History.Change change) {
+  static boolean isOfSum(History.Change change) {
     return change.before() == null
         ? IndexNodes.isOfSum(change.after())
         : IndexNodes.isOfSum(change.before())
             && (change.after() == null || IndexNodes.isOfSum(change.after()));
-  }
-
-  private void revertRoots(Tx tx, LongPredicate targets) {
-    roots.stream()
-        .filter(root -> targets.test(orZero(root.after)))
-        .forEach(root -> revertRoot(tx, root));
   }
 
   private void revertRoot(Tx tx, RootChange root) {

@@ -157,6 +157,15 @@ public final class UndoEvidence {
         || !Collections.disjoint(one.sums.keySet(), other.sums.keySet());
   }
 
+  /** What these commits made roots and entries lead to, as the wanted objects show it. */
+  public Map<Link, Long> linksLeftBy(Collection<Long> commits, LongPredicate isWanted) {
+    Map<Link, Long> left = new HashMap<>();
+    NetEffect.of(reads, new CommitLogReader(reads).recordsOf(commits), isWanted)
+        .links
+        .forEach((link, course) -> left.put(link, course.after));
+    return left;
+  }
+
   private NetEffect effectOf(Collection<Long> commits) {
     return NetEffect.of(reads, new CommitLogReader(reads).recordsOf(commits), id -> true);
   }

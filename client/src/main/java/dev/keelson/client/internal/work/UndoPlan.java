@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -31,7 +30,7 @@ public final class UndoPlan {
    *
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
-   * @param isUnlinked as {@link Undo#skipLinksTo} takes it
+   * @param withLinks false if the caller puts back the roots and entries
    */
   public static Consumer<Tx> of(
       long commit,
@@ -40,7 +39,7 @@ public final class UndoPlan {
       Bookkeeping books,
       Alternatives all,
       Undo.LogCheck log,
-      LongPredicate isUnlinked) {
+      boolean withLinks) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -54,8 +53,10 @@ public final class UndoPlan {
     }
     Map<String, Long> returning = new TreeMap<>();
     Undo undo = new Undo(commit, kind, withWholeAlternatives(commit, changes, books, returning));
-    undo.skipLinksTo(isUnlinked);
     checkFillsNoLoad(undo, commit, books);
+    if (!withLinks) {
+      undo.skipLinks();
+    }
     if (!returning.isEmpty()) {
       all.releaseLeftOverClaims();
     }

@@ -1,10 +1,12 @@
 package dev.keelson.objects.internal.structures;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.SumObject;
+import dev.keelson.client.internal.index.UnfinishedUndo;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.WrongTypeException;
@@ -27,13 +29,21 @@ public enum SumCodec implements StoredForms.Sums {
     ObjectNode fields = document.fields();
     JsonNode value = fields.path("value");
     List<Long> undone = new ArrayList<>();
-    fields.path("undone").forEach(commit -> undone.add(commit.asLong()));
+    List<UnfinishedUndo> unfinished = new ArrayList<>();
+    for (JsonNode note : fields.path("undone")) {
+      if (UnfinishedUndo.isOne(note.asLong())) {
+        unfinished.add(UnfinishedUndo.of(note.asLong()));
+      } else {
+        undone.add(note.asLong());
+      }
+    }
     var sum =
         new SumObject(
             value.asLong(),
             document.type().equals(PART_TYPE) ? TableCodec.id(fields.path("root")) : 0,
             TableCodec.ids(fields.path("refs")),
-            List.copyOf(undone));
+            List.copyOf(undone),
+            List.copyOf(unfinished));
     if (!value.isIntegralNumber()
         || !value.canConvertToLong()
         || fields.size() != fieldsOf(sum).size()) {
@@ -58,8 +68,10 @@ public enum SumCodec implements StoredForms.Sums {
     if (sum.root() != 0) {
       fields.set("root", Document.reference(sum.root()));
     }
-    if (!sum.undone().isEmpty()) {
-      sum.undone().forEach(fields.putArray("undone")::add);
+    if (!sum.undone().isEmpty() || !sum.unfinished().isEmpty()) {
+      ArrayNode notes = fields.putArray("undone");
+      sum.undone().forEach(notes::add);
+      sum.unfinished().forEach(undo -> notes.add(undo.toNote()));
     }
     if (!sum.parts().isEmpty()) {
       fields.set("refs", TableCodec.references(sum.parts()));
