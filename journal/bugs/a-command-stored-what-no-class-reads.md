@@ -36,4 +36,12 @@ So the command has the same input in both columns, and any rule is wrong in one.
 
 None was built.
 
+**A later look,** by reading, found nothing more that the stored data proves. Fractions in whole numbers, numbers beyond 32 bits or a float, and empty cells are refused already. These rules were turned down, since each is a guess that refuses promised work:
+
+| rule | what it would refuse |
+|---|---|
+| Take a column of few, upper-case words for an enum | The first use of a constant, and each new grade in a `String` |
+| Keep an order between two numbers that all versions of the object have kept | Any revert of a weight that passes the object's length |
+| Take back no added or removed field once a colleague has added or removed another | The revert of one key of a document without a class, even with `--keep-conflicts` |
+
 **Tests.** `QueryAndUpdateTest.aValueIsStoredOnlyIfItFitsWhatTheOtherRowsShow` and `RevertTest.fieldsThatAMigrationChangedTogetherStayTogether`.
