@@ -15,9 +15,9 @@ import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,7 +35,7 @@ final class StageRequests {
   private final NetGrowth growth;
 
   /** Whether too much already waits for a decision or for the disk. */
-  private final BooleanSupplier isBehind;
+  private final LongPredicate isBehindBeside;
 
   /** What is on its way to the store. */
   private final LongSupplier unstoredBytes;
@@ -49,7 +49,7 @@ final class StageRequests {
       DeletionBudget budget,
       NetGrowth growth,
       IntFunction<@Nullable Replica> replicas,
-      BooleanSupplier isBehind,
+      LongPredicate isBehindBeside,
       LongSupplier unstoredBytes) {
     this.context = context;
     this.feed = feed;
@@ -59,7 +59,7 @@ final class StageRequests {
     this.budget = budget;
     this.growth = growth;
     this.replicas = replicas;
-    this.isBehind = isBehind;
+    this.isBehindBeside = isBehindBeside;
     this.unstoredBytes = unstoredBytes;
   }
 
@@ -107,7 +107,7 @@ final class StageRequests {
     List<PartResult> results = new ArrayList<>(stage.parts().size());
     for (Staged staged : stage.parts()) {
 
-      Status status = admit(stage.identity(), staged, addingNothing);
+      Status status = admit(stage.identity(), staged, addingNothing, true);
       if (status == Status.OK
           && !onlyDeletes(staged)
           && !context
@@ -144,7 +144,7 @@ final class StageRequests {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
 
-    Status status = admit(message.identity(), judgedFor(piece), addingNothing);
+    Status status = admit(message.identity(), judgedFor(piece), addingNothing, false);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
@@ -169,7 +169,7 @@ final class StageRequests {
     }
   }
 
-  private Status admit(long identity, Staged staged, Set<Long> addingNothing) {
+  private Status admit(long identity, Staged staged, Set<Long> addingNothing, boolean isWhole) {
     if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
       return Status.NOT_READY;
     }
@@ -180,7 +180,11 @@ final class StageRequests {
             && budget.admit(addingNothing.contains(staged.key())))) {
       return space.isFull() ? Status.DISK_FULL : Status.BUSY;
     }
-    return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
+    // A commit's earlier parts must not keep its later ones out. Pieces have leased their room.
+    return isBehindBeside.test(0)
+            && (!isWhole || isBehindBeside.test(staging.bytesOf(staged.key())))
+        ? Status.BUSY
+        : Status.OK;
   }
 
   private boolean mayUseReserve(Staged staged) {

@@ -37,6 +37,15 @@ final class Staging {
     return bytes + pieces.bytes();
   }
 
+  /** Those of a commit's parts that are here whole. */
+  long bytesOf(long key) {
+    long own = 0;
+    for (var waiting : byShard.values()) {
+      own += waiting.get(key) instanceof Staged staged ? staged.weight() : 0;
+    }
+    return own;
+  }
+
   /** Keeps and logs the writes, unless they are here already. */
   void write(Staged staged) {
     if (keep(staged)) {
