@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.objects.Table;
 import static dev.keelson.cli.Run.keelson;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -167,18 +168,24 @@ class GroupRootsTest extends AreaFixture {
     long other = partIn("ferry", "other").id();
     long third = partIn("ferry", "third").id();
     Database yard = connect(yard());
+    Keelson typed = Keelson.of(yard);
+    Table<Part> parts = open(firm().withArea("ferry")).update(tx -> tx.createTable(Part.class));
 
     try (var commits = yard.begin();
+        var withIndexes = typed.begin();
         var catchesUp = yard.begin();
         var stale = yard.begin()) {
       commits.put(commits.root("main").orElseThrow(), commits.get(ferry));
       catchesUp.root("main").orElseThrow();
+      withIndexes.root(MAIN);
+      parts.create(withIndexes, new Part("member"));
       stale.root("main").orElseThrow();
       stale.put(third, stale.get(third));
       area("grant", "barge", "yard", "none");
       yard.read(View::roots);
 
       commits.commit();
+      withIndexes.commit();
       catchesUp.put(other, catchesUp.get(ferry));
       catchesUp.commit();
       owner.write(tx -> tx.setRoot("main", other));

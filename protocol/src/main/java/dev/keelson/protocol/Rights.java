@@ -74,6 +74,14 @@ public final class Rights {
     return rootPages;
   }
 
+  /**
+   * The page itself, or for a page of roots that it has lost, one that it has. All of them have the
+   * same versions, so a lookup that has passed the one can be validated on the other.
+   */
+  public long pageWithVersionsOf(long page) {
+    return Ids.isRootPage(page) && !mayRead(page) && !rootPages.isEmpty() ? rootPages.getFirst() : page;
+  }
+
   public boolean mayRead(long page) {
     return !isRestricted() || (page == Ids.ROOT_PAGE ? !hasOwnRoots : isIn(readable, page));
   }

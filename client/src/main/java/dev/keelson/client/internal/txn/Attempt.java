@@ -462,7 +462,7 @@ public class Attempt extends OnlineView {
         vouched &= findNewer(cached, slots);
       }
       if ((slots & ~vouched) != 0 && !wasEmpty(pageId)) {
-        unknown.addAt(unknown.indexOf(pageToAskAbout(pageId)), slots & ~vouched);
+        unknown.addAt(unknown.indexOf(cache.rights().pageWithVersionsOf(pageId)), slots & ~vouched);
       }
     }
     if (!isKnownStale() && unknown.pageCount() > 0) {
@@ -700,20 +700,12 @@ public class Attempt extends OnlineView {
         });
   }
 
-  /** A lookup may have passed a page of roots that was withdrawn since. All have its versions. */
-  private long pageToAskAbout(long pageId) {
-    Rights rights = cache.rights();
-    return Ids.isRootPage(pageId) && !rights.mayRead(pageId) && !rights.rootPages().isEmpty()
-        ? rights.rootPages().getFirst()
-        : pageId;
-  }
-
   private void onNewerAsked(Version version) {
     onNewer(version);
     if (Ids.isRootPage(Ids.page(version.id())) && version.number() > snapshot()) {
       for (int i = 0; i < reads.pageCount(); i++) {
         long id = Ids.of(reads.page(i), Ids.slot(version.id()));
-        if (pageToAskAbout(reads.page(i)) != reads.page(i) && reads.contains(id)) {
+        if (cache.rights().pageWithVersionsOf(reads.page(i)) != reads.page(i) && reads.contains(id)) {
           noteConflict(Version.withheld(id, version.number()));
         }
       }

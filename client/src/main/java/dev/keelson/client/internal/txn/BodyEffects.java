@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.protocol.Rights;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Undoes;
@@ -41,10 +42,14 @@ record BodyEffects(
     long outer = tx.viewLock.acquire();
     try {
       PageMasks wanted = new PageMasks();
-      wanted.addAll(reads);
+      Rights rights = tx.cache.rights();
+      for (int i = 0; i < reads.pageCount(); i++) {
+        wanted.addAt(wanted.indexOf(rights.pageWithVersionsOf(reads.page(i))), reads.mask(i));
+      }
+      ObjectSet again = wanted.toSet();
       tx.prefetch(wanted);
       boolean[] isCurrent = {true};
-      reads.forEach(id -> isCurrent[0] = isCurrent[0] && tx.committedVersion(id) <= snapshot);
+      again.forEach(id -> isCurrent[0] = isCurrent[0] && tx.committedVersion(id) <= snapshot);
       if (!isCurrent[0]
           || tx.snapshot() < snapshot
           || writes.stream().anyMatch(write -> isGone(tx, write))) {
