@@ -32,21 +32,41 @@ class WorkInAreasTest extends AreaFixture {
       KeyIndex.ofRef(Order.class, "part", Part.class).restrict();
 
   @Test
-  @ExpectedToFail(
-      value = "The id is given out before the body shows its area",
-      withExceptions = KeelsonException.class)
-  void editThatCreatesBeforeItChangesAnAreaIsMade() {
+  void editsObjectsGoToTheAreaThatItChangesWhateverItDidFirst() throws IOException {
     Ref<Part> shared = partIn("ferry", "main");
-    ObjectEditingSession session = open(firm()).edit();
+    Keelson db = open(firm());
+    try (ObjectEditingSession session = db.edit(scratch.resolve("ann.edits"))) {
+      Ref<Part> spur =
+          session.update(
+              "spur",
+              tx -> {
+                Ref<Part> made = tx.keyed("spur").create(new Part("spur"));
+                retag(tx, shared, "branched");
+                return made;
+              });
+      session.write("estimate", tx -> tx.create(new Part("estimate of " + tx.get(shared).tag())));
+      assertThat(session.edits()).hasSize(2);
 
-    session.write(
-        "spur",
-        tx -> {
-          tx.create(new Part("spur"));
-          retag(tx, shared, "branched");
-        });
+      session.save();
 
-    assertThat(session.edits()).hasSize(1);
+      assertThat(open(yard()).<Part>read(view -> view.get(spur))).isEqualTo(new Part("spur"));
+    }
+    assertThat(seenBy(firm())).containsOnlyOnce("estimate of branched").containsOnlyOnce("spur");
+    assertThat(seenBy(yard())).doesNotContain("estimate");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The id is given out before the transaction shows its area",
+      withExceptions = KeelsonException.class)
+  void openTransactionThatCreatesBeforeItChangesAnAreaCommits() {
+    Ref<Part> shared = partIn("ferry", "main");
+    try (var tx = open(firm()).begin()) {
+      tx.create(new Part("spur"));
+      retag(tx, shared, "branched");
+
+      assertThat(tx.commit()).isPositive();
+    }
   }
 
   @Test

@@ -192,6 +192,9 @@ public interface EditingSession extends AutoCloseable {
    * If it throws, the session stays as it was. While no node can be reached, it runs on what {@link
    * #offline} shows, except in an alternative.
    *
+   * <p>In a database with areas, a run that turns out to have given a new object an id of the wrong
+   * area is dropped, and the body runs once more. So take new ids from its result.
+   *
    * <p>If the result is not null, the objects that the edit read or wrote count as shown.
    *
    * <p>The first edit of an outage waits about 3 s for a node. Offline, an edit throws {@link

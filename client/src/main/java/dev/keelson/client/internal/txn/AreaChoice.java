@@ -29,10 +29,10 @@ public final class AreaChoice {
   /** As a neighbour, this puts an object outside all areas. */
   public static final long OUTSIDE = Ids.of(Ids.ROOT_PAGE, 0);
 
-  /** New objects have ids of the wrong area. An update runs again with the right one. */
+  /** New objects have ids of the wrong area. An update or an edit runs again with the right one. */
   @SuppressWarnings("serial")
-  static final class MisplacedException extends KeelsonException {
-    final String area;
+  public static final class MisplacedException extends KeelsonException {
+    public final String area;
 
     MisplacedException(String area) {
       super(
@@ -83,7 +83,7 @@ public final class AreaChoice {
   }
 
   /** Passes on what an earlier attempt has shown. */
-  void expect(@Nullable String area) {
+  public void expect(@Nullable String area) {
     provisional = area;
   }
 

@@ -587,7 +587,7 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     return placement;
   }
 
-  protected final AreaChoice areas() {
+  public final AreaChoice areas() {
     if (areas == null) {
       areas = new AreaChoice(this);
     }
