@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import dev.keelson.objects.Table;
 import static dev.keelson.cli.Run.keelson;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -79,7 +79,9 @@ public final class Rights {
    * same versions, so a lookup that has passed the one can be validated on the other.
    */
   public long pageWithVersionsOf(long page) {
-    return Ids.isRootPage(page) && !mayRead(page) && !rootPages.isEmpty() ? rootPages.getFirst() : page;
+    return Ids.isRootPage(page) && !mayRead(page) && !rootPages.isEmpty()
+        ? rootPages.getFirst()
+        : page;
   }
 
   public boolean mayRead(long page) {

@@ -17,7 +17,6 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
-import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -277,7 +276,7 @@ public class Attempt extends OnlineView {
     LongStream.Builder evicted = LongStream.builder();
     for (int i = 0; i < objects.pageCount(); i++) {
       long known = cache.page(objects.page(i)) instanceof Page page ? page.known() : 0;
-      if (known != 0 && i < Limits.FETCH_PAGES) {
+      if (known != 0 && i < Limits.FETCH_PAGES && cache.rights().mayRead(objects.page(i))) {
         cached.addAt(cached.indexOf(objects.page(i)), objects.mask(i) & known);
       }
       for (long rest = objects.mask(i) & ~known; rest != 0; rest &= rest - 1) {
@@ -705,7 +704,8 @@ public class Attempt extends OnlineView {
     if (Ids.isRootPage(Ids.page(version.id())) && version.number() > snapshot()) {
       for (int i = 0; i < reads.pageCount(); i++) {
         long id = Ids.of(reads.page(i), Ids.slot(version.id()));
-        if (cache.rights().pageWithVersionsOf(reads.page(i)) != reads.page(i) && reads.contains(id)) {
+        if (cache.rights().pageWithVersionsOf(reads.page(i)) != reads.page(i)
+            && reads.contains(id)) {
           noteConflict(Version.withheld(id, version.number()));
         }
       }

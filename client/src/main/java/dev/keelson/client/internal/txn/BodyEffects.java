@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.protocol.Rights;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Undoes;
 import dev.keelson.protocol.Write;
 import java.util.List;
