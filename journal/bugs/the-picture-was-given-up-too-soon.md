@@ -9,6 +9,8 @@
 | A drag referred to a changing object | The same, after 8 of 10 cuts |
 | A drag changed a table's member, or added to a sum | It froze for two round trips about once a second |
 
+Later the tester found two more, in an outage. A `writeRecent` of a changed object left the rest unreadable, and one that read an undisplayed changed object was refused. The same fix closed both, and that program passes too.
+
 **Cause.** One wanted object that is newer than the picture ended it, and offline views then started at the present, which lacks the changed values. Each call had to remember to wait for the next picture, and these did not.
 And the recent snapshot ran ahead of the picture, which was refilled once a second. So a recent edit read something newer, ended the picture and waited.
 

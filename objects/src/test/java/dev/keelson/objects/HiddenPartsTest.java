@@ -178,6 +178,36 @@ class HiddenPartsTest {
     assertThat(ann.raw().stats().bytesReceived() - before).isLessThan(value.length);
   }
 
+  @Test
+  void norDoesThatOfOneWhoseValueWasAtHand() {
+    byte[] value = new byte[200_000];
+    long id = bob.raw().update(tx -> tx.create(value));
+    ann.raw().read(view -> view.get(id));
+    ann.raw().read(view -> view.version(id));
+    long before = ann.raw().stats().bytesReceived();
+
+    new Random(1).nextBytes(value);
+    long commit = bob.raw().write(tx -> tx.put(id, value));
+
+    assertThat(ann.raw().<Long>read(view -> view.version(id))).isEqualTo(commit);
+    assertThat(ann.raw().stats().bytesReceived() - before).isLessThan(value.length);
+  }
+
+  @Test
+  void norDoesThatOfOneThatChangesAllTheTime() {
+    Random random = new Random(1);
+    byte[] value = new byte[20_000];
+    long id = bob.raw().update(tx -> tx.create(value));
+    ann.raw().read(view -> view.version(id));
+    long before = ann.raw().stats().bytesReceived();
+    for (int i = 0; i < 300; i++) {
+      random.nextBytes(value);
+      long commit = bob.raw().write(tx -> tx.overwrite(id, value));
+      assertThat(ann.raw().<Long>read(view -> view.version(id))).isEqualTo(commit);
+    }
+    assertThat(ann.raw().stats().bytesReceived() - before).isLessThan(5L * value.length);
+  }
+
   private void grow() {
     bob.write(tx -> IntStream.range(0, 3000).forEach(bore -> zone.route(tx, bore)));
     ShipModel.spread(zone.weight(), bob, ann);

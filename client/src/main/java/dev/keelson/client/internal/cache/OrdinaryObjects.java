@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 /**
- * Objects that had to be fetched to tell that they are no sums or indexes. That holds for all their
+ * Large or fetched objects that have turned out to be no sums or indexes. That holds for all their
  * versions, so it outlasts their values in the cache. Safe for any thread.
  */
 public final class OrdinaryObjects {

@@ -648,7 +648,7 @@ public class Attempt extends OnlineView {
   private void locateSlowly(long id, Need need, boolean first) {
     long start = session.platform.nanoTime() - waitedNanos;
     boolean newer = isReplaced(id);
-    boolean hot = first && (hotSlots & Ids.bit(id)) != 0;
+    boolean hot = first && (hotSlots & Ids.bit(id)) != 0 && countsAsHot(id, need);
     if (hot) {
       noteHotRead(id);
     }
@@ -669,6 +669,11 @@ public class Attempt extends OnlineView {
       cache.views.noteHotRead(id, clock);
     }
     waitedNanos = session.platform.nanoTime() - start;
+  }
+
+  /** A hot object's value comes with each read index, which the version of a large one is not worth. */
+  boolean countsAsHot(long id, Need need) {
+    return need != Need.VERSION || !cache.ordinary.contains(id);
   }
 
   /** An attempt that is about to read a replaced version is lost unless it advances. */

@@ -318,6 +318,12 @@ public abstract class UpdateAttempt extends Attempt {
     return result;
   }
 
+  /** An update must reserve it all the same. */
+  @Override
+  final boolean countsAsHot(long id, Need need) {
+    return true;
+  }
+
   boolean ranReserved() {
     return start == Start.RESERVED;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import dev.keelson.protocol.Limits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
@@ -235,8 +236,11 @@ public abstract class BaseView implements View, StoredVersions, CandidateNodes.H
 
   private long versionWithParts(long id) {
     long own = committedVersion(id);
-    if (at.length == Cursor.WITHHELD && !cache.ordinary.contains(id)) {
-      locateWithheld(id);
+    if ((at.length == Cursor.WITHHELD || at.length > Limits.SMALL_OBJECT_BYTES)
+        && !cache.ordinary.contains(id)) {
+      if (at.length == Cursor.WITHHELD) {
+        locateWithheld(id);
+      }
       if (!cache.format.canBranch(valueIfOfStructure())) {
         cache.ordinary.add(id);
       }
