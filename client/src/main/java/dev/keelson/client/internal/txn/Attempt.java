@@ -671,7 +671,9 @@ public class Attempt extends OnlineView {
     waitedNanos = session.platform.nanoTime() - start;
   }
 
-  /** A hot object's value comes with each read index, which the version of a large one is not worth. */
+  /**
+   * A hot object's value comes with each read index, which the version of a large one is not worth.
+   */
   boolean countsAsHot(long id, Need need) {
     return need != Need.VERSION || !cache.ordinary.contains(id);
   }

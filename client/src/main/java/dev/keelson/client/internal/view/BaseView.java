@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.view;
 
-import dev.keelson.protocol.Limits;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
@@ -15,6 +14,7 @@ import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.RootBuckets;
 import java.nio.Buffer;
