@@ -64,7 +64,7 @@ Of 605 scripts, the 487 that take up to 1.5 s ran on every seed, 89 on every thi
 | `ChoiceOfGatewayTest`, seven scripts | 16 of 120 cases | The script | They assume equal nodes. But one gateway in twelve gets a thread that waits 640 µs a step, and the leader sheds that node. **Mended** by `Cluster.makeThreadsAlike`: 0 of 402. That narrows them, and hides [a limit](../decisions/the-leader-moves-workstations.md#what-is-left) |
 | `LongOutageTest.aSiteWithFullDisks...` | 7 of 12 | **The system** | A mirror judged its own disk by its last report, and so gave up the last cut just after the disk had filled. The first guess blamed the script, and a second's pause in it passed 12 seeds. **Fixed:** it asks the disk. 0 of 40 |
 | `RecentViewsTest.aRedrawNeverWaits...`, with 40 KB | 18 of 52 | The system | A `Fetch` and the next `Sync` of a distant viewer can span four ticks. `Liveness` then probes with a `Sync` of its own, though one is under way. That makes five requests a second, not four. Traced on 304. **Open.** Skipping that probe would change how soon a stalled gateway is left, and was not tried |
-| `SavesBesideThePlanTest.anEditThatOutlasts...` | 1 of 52 | The system | One edit took 24 tries. Each failing save takes a reservation of its own for 3 to 7 ms, and `TurnLimits` took those for the usual hold. So each try of 45 ms was cut off after 9 to 25. **Open.** [Numbering a session's reservations as an update's are](a-sessions-retry-keeps-its-id.diff) did not cure it. Two attempts to stage it, with quick edits beside or before a slow one, needed at most three tries, so it has no test |
+| `SavesBesideThePlanTest.anEditThatOutlasts...` | 1 of 52 | The system | One edit took 24 tries. Each failing save takes a reservation of its own for 3 to 7 ms, and `TurnLimits` took those for the usual hold. So each try of 45 ms was cut off after 9 to 25. [**Fixed** since.](../bugs/a-sessions-retries-were-all-cut-short.md) At the time, [numbering a session's reservations as an update's are](a-sessions-retry-keeps-its-id.diff) did not cure it. Two attempts to stage it, with quick edits beside or before a slow one, needed at most three tries, so it has no test |
 | `LargerClusterTest.theLeaderSendsItsWritersAway` | 4 of 52 | Not traced | One writer stays at the leader. The script adds writers until the leader has four: 23 on seed 1, and 47 and 68 on two that fail, where each writes only every 6 or 9 s |
 | `PeakUnderFaultsTest.aFrozenLeader...` | 1 of 52 | Not traced | The worst wait in the third second was 260 ms, against 150 |
 | `StarvedWorkstationsTest.theyHoldUpFew...` | 1 of 17 | Not traced | The writers' median was 3.3 times the usual, against 3 |

@@ -143,6 +143,39 @@ class SavesBesideThePlanTest {
     assertThat(p99(changes)).isLessThan(100 * MILLIS);
   }
 
+  /** The leader cuts a turn short that is far longer than the workstation's and the others'. */
+  @Test
+  void aSlowEditAmongQuickUpdatesOfItsOwnClientIsSavedWithinAFewTries() {
+    List<Long> changes = startChanges();
+    List<Integer> tries = new ArrayList<>();
+    Consumer<Keelson> quickUpdate = db -> db.write(tx -> tx.create(tx.get(plan)));
+    start(5, 100 * MILLIS, (db, _) -> () -> quickUpdate.accept(db));
+    start(
+        1,
+        20 * MILLIS,
+        (db, workstation) ->
+            () -> {
+              try (ObjectEditingSession session = db.edit()) {
+                int tried = 0;
+                do {
+                  session.edits().forEach(session::discard);
+                  quickUpdate.accept(db);
+                  quickUpdate.accept(db);
+                  session.write(
+                      "edit",
+                      tx -> {
+                        tx.create(tx.get(plan));
+                        workstation.sleep(35 * MILLIS);
+                      });
+                } while (++tried < 30 && !tryToSave(session));
+                tries.add(tried);
+              }
+            });
+    scene.await("the changes", () -> changes.size() >= 4 * CALLS_EACH);
+
+    assertThat(Collections.max(tries)).isBetween(2, 8);
+  }
+
   @Test
   void anEditReservesNothingIfAPersonHasPausedSinceTheClash() {
     startChanges();

@@ -39,6 +39,10 @@ final class EditReserver {
   private ObjectSet lastClashes = ObjectSet.EMPTY;
 
   private @Nullable EarlyReservation reservation;
+
+  /** That of the try which the next one repeats. */
+  private @Nullable EarlyReservation lost;
+
   private long beganNanos;
   private long clashedNanos;
 
@@ -57,7 +61,7 @@ final class EditReserver {
     }
     long tryNanos = clashedNanos - beganNanos;
     if (tryNanos < PROMPT_NANOS && now() - clashedNanos < PROMPT_NANOS) {
-      reserve(reads, tryNanos + state.shared.commitNanos());
+      reserve(reads, tryNanos + state.shared.commitNanos(), lost);
     }
     beganNanos = now();
   }
@@ -68,7 +72,7 @@ final class EditReserver {
       return false;
     }
     long askedNanos = now();
-    state.shared.savePace.takePrediction().ifPresent(nanos -> reserve(ObjectSet.of(id), nanos));
+    state.shared.savePace.takePrediction().ifPresent(nanos -> reserve(ObjectSet.of(id), nanos, null));
     beganNanos += now() - askedNanos; // A wait for others says nothing of this program's pace.
     return reservation != null;
   }
@@ -83,6 +87,7 @@ final class EditReserver {
 
   /** Ends a try: a save or a redo was refused for these clashes. */
   void onRefused(List<Clash> clashes) {
+    lost = reservation;
     release();
     ObjectSet hot = state.shared.hotForUpdate();
     long[] ids =
@@ -113,12 +118,12 @@ final class EditReserver {
     }
   }
 
-  private void reserve(ObjectSet reads, long nanos) {
+  private void reserve(ObjectSet reads, long nanos, @Nullable EarlyReservation before) {
     Deadline deadline = state.shared.fetcher.newDeadline().atMost(LONGEST_WAIT_NANOS);
     ObjectSet written = ObjectSet.of(state.log.objects.ids().filter(reads::contains).toArray());
     try {
       reservation =
-          EarlyReservation.await(state.shared, state.log.cache, reads, written, nanos, deadline);
+          EarlyReservation.await(state.shared, state.log.cache, reads, written, nanos, before, deadline);
     } catch (UnavailableException | OverloadedException e) {
       // The call goes on without one, and an edit may well be made offline.
     }

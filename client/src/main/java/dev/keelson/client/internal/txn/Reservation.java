@@ -62,27 +62,22 @@ final class Reservation {
     this.id = id;
   }
 
+  /** The id of an update's first reservation. With the next number, a retry keeps its place. */
+  static long newId(Transactions shared) {
+    return Math.max(1, shared.session.platform.randomLong() >>> 1);
+  }
+
+  /** Like {@link #await} for the place of a commit that was answered {@link Reply.MustWait}. */
+  static @Nullable Reservation awaitTurn(Tx tx, long id) {
+    return await(tx.session, tx.fetcher, tx.cache, id, KEPT_PLACE, ObjectSet.EMPTY, tx.deadline());
+  }
+
   /**
    * Waits for the grant, after which the cache has reached it. Null if it is refused.
    *
    * @param wanted the objects whose newest values should come with the grant
    * @throws AccessDeniedException if the client may not reserve, as a reader may not
    */
-  static @Nullable Reservation await(
-      Transactions shared, Cache cache, Terms terms, ObjectSet wanted, Deadline deadline) {
-    return await(shared.session, shared.fetcher, cache, newId(shared), terms, wanted, deadline);
-  }
-
-  /** The id of an update's first reservation. With the next number, a retry keeps its place. */
-  static long newId(Transactions shared) {
-    return Math.max(1, shared.session.platform.randomLong() >>> 1);
-  }
-
-  /** The same for the place of a commit that was answered {@link Reply.MustWait}. */
-  static @Nullable Reservation awaitTurn(Tx tx, long id) {
-    return await(tx.session, tx.fetcher, tx.cache, id, KEPT_PLACE, ObjectSet.EMPTY, tx.deadline());
-  }
-
   static @Nullable Reservation await(
       Session session,
       Fetcher fetcher,
