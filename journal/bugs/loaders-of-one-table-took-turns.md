@@ -27,13 +27,15 @@ Every table pays for its trees, so they stay at 131. With 232 batches in flight 
 
 **Wrong guess.** A batch that has lost no longer hands the rest of its block to the next. That was to end most of those losses. It took them from 75% to 54% of the batches with 521 trees, and made no clear difference with 131.
 
+**Two faults of the first version,** found by an independent model tester. It chose format 3 unless its own node was serving an older client, so a program of 0.7.0 could lose a table by luck. And it asked for the node's status, which a group may not, so no group could create a table. A group now gets format 2.
+
 **Cost.**
 
-- Releases before 0.8.0 refuse a table of format 3, and say that it needs a later release. `TableFormat.ofNewTable` keeps to format 2 while they are likely to be about.
+- Releases before 0.8.0 refuse a table of format 3, and say that it needs a later release. So a new table gets it only once `oldest-client` is 0.8, **which is not the default.**
 - `createTable` takes two more round trips, and 130 more objects on 9 pages. `all` merges 131 scans.
 - A client that writes a table takes page numbers 64 at a time from the start.
 - Three things had assumed few trees. A scan's lookahead gave empty trees their share of the leaves, an export bounded an alternative's query by tree, and four roots a page made `check` run out of heap in its test.
 
-**Still open.** A table that has indexes while it is loaded. A batch has keys in all 131 trees of a key index, as rising tags need, and a box index has one tree. No choice of trees keeps such batches apart: the servers would have to merge entries. That was not tried. Old tables keep their one list.
+**Still open.** Tables of format 2, and so those of a cluster with default settings. And a table that has indexes while it is loaded. A batch has keys in all 131 trees of a key index, as rising tags need, and a box index has one tree. No choice of trees keeps such batches apart: the servers would have to merge entries. That was not tried.
 
-**Tests.** `ManyLoadersTest`, in which about 47 of 64 loaders were refused. Its test with an index is expected to fail. `TableFormatTest` has both kinds of list.
+**Tests.** `ManyLoadersTest`, in which about 47 of 64 loaders were refused. It passes in format 3. Its tests in format 2 and with an index are expected to fail. `TableFormatTest` has both kinds of list.

@@ -19,7 +19,7 @@ Each test throws an exception of its own, and only where the bug's bound is miss
 
 ## Many loaders of one table are refused
 
-[Fixed,](loaders-of-one-table-took-turns.md) but for a table that has indexes while it is loaded.
+[Fixed in a new format](loaders-of-one-table-took-turns.md) of tables, which waits for `oldest-client 0.8`. Open for other tables, and for one that has indexes while it is loaded.
 
 ## `addIndex` writes with the square of the table's size
 

@@ -42,8 +42,10 @@ class OutfitSamplesTest extends SamplesFixture {
             assertFormats(db, TableFormat.TYPED, TableFormat.UNTYPED);
             keelson("status", "--wait", at).succeeds();
             keelson("upgrade", "finish", at).succeeds();
-            assertFormats(db, TableFormat.SPREAD, TableFormat.UNTYPED);
+            assertFormats(db, TableFormat.TYPED, TableFormat.UNTYPED);
             keelson("upgrade", "oldest-client", "0.6", at).succeeds();
+            assertFormats(db, TableFormat.TYPED, TableFormat.TYPED);
+            keelson("upgrade", "oldest-client", "0.8", at).succeeds();
             assertFormats(db, TableFormat.SPREAD, TableFormat.TYPED);
             assertWholeAndWritable(Release.FIFTH, db);
             keelson("check", at).succeeds();

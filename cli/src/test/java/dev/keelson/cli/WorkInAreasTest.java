@@ -85,6 +85,17 @@ class WorkInAreasTest extends AreaFixture {
     assertThat(db.<Long>read(view -> parts.all(view).count())).isEqualTo(1);
   }
 
+  @Test
+  void groupCreatesATable() {
+    open(firm().withArea("ferry")).write(tx -> tx.createTable(Part.class));
+    Keelson db = open(yard().withArea("ferry"));
+
+    Table<Part> parts = db.update(tx -> tx.createTable(Part.class));
+    Ref<Part> part = db.update(tx -> parts.create(tx, new Part("own")));
+
+    assertThat(db.<List<Ref<Part>>>read(view -> parts.all(view).toList())).containsExactly(part);
+  }
+
   record Catalogue(Table<Part> parts, List<Ref<Part>> loose) {}
 
   record Ship(Table<Order> orders, RefSet<Part> spares, Ref<Part> own, Ref<Part> loose) {}

@@ -3,7 +3,6 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Admin;
 import dev.keelson.client.DuplicateKeyException;
@@ -38,7 +37,7 @@ class TableFormatTest {
 
   @AutoClose final TestDatabase database = TestDatabase.start();
   @AutoClose final Keelson db = Keelson.of(database.connect());
-  final Table<Drawing> drawings = db.update(tx -> tx.createTable(Drawing.class, NUMBER));
+  Table<Drawing> drawings = db.update(tx -> tx.createTable(Drawing.class, NUMBER));
 
   /** A change to these layouts needs a new format. */
   @Test
@@ -80,17 +79,17 @@ class TableFormatTest {
           {"kind": "PLAIN", "restricts": false, "state": "READY",
            "fields": [{"path": "number", "order": "VALUE", "type": "TEXT"}], "roots": []}]}
         """;
-    assertThat(layout()).isEqualToIgnoringWhitespace(layout.formatted("3"));
-    rewriteWithOneList();
     assertThat(layout()).isEqualToIgnoringWhitespace(layout.formatted("2.1"));
+    beginAgainInFormat3();
+    assertThat(layout()).isEqualToIgnoringWhitespace(layout.formatted("3"));
   }
 
   /** The members fill several blocks of pages, and several reads of a build. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void membersAreListedIndexedAndDeletedInOneTreeOrMany(boolean isOld) {
-    if (isOld) {
-      rewriteWithOneList();
+    if (!isOld) {
+      beginAgainInFormat3();
     }
     List<Ref<Drawing>> all =
         db.update(
@@ -112,18 +111,9 @@ class TableFormatTest {
     assertThat(Yard.faults(db)).isEmpty();
   }
 
-  /** Leaves the definition of the empty table as release 0.7.0 would have created it. */
-  private void rewriteWithOneList() {
-    rewrite(db, drawings.id(), fields -> keepOneList(fields.put("format", 2.1)));
-  }
-
-  private static void keepOneList(ObjectNode fields) {
-    for (JsonNode index : fields.path("indexes")) {
-      if (index.has("roots") && index.path("fields").isEmpty()) {
-        JsonNode first = index.path("roots").path(0);
-        ((ObjectNode) index).putArray("roots").add(first);
-      }
-    }
+  private void beginAgainInFormat3() {
+    shutOutClientsBefore("0.8", database);
+    drawings = db.update(tx -> tx.createTable(Drawing.class, NUMBER));
   }
 
   @Test
@@ -214,8 +204,12 @@ class TableFormatTest {
   }
 
   static void shutOutOldClients(TestDatabase database) {
+    shutOutClientsBefore("0.6", database);
+  }
+
+  static void shutOutClientsBefore(String release, TestDatabase database) {
     try (Admin admin = Admin.connect(database.options())) {
-      admin.setOldestClient("0.6");
+      admin.setOldestClient(release);
     }
   }
 

@@ -5,13 +5,12 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.OverloadedException;
-import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Table;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
@@ -46,8 +45,21 @@ final class ManyLoadersTest {
     assertThat(refusedLoadersOf(LOADERS)).isZero();
   }
 
+  /** While clients of 0.7.0 may connect, a new table has one list of members. */
   @Test
+  @ExpectedToFail(withExceptions = LoadersRefused.class)
   void loadersOfOneTableAllCommit() {
+    long refused = refusedLoadersOf(1);
+
+    if (refused > 0) {
+      throw new LoadersRefused(refused);
+    }
+  }
+
+  @Test
+  void loadersOfOneTableAllCommitOnceOldClientsAreShutOut() {
+    shutOutOldClients();
+
     assertThat(refusedLoadersOf(1)).isZero();
   }
 
@@ -55,6 +67,7 @@ final class ManyLoadersTest {
   @Test
   @ExpectedToFail(withExceptions = LoadersRefused.class)
   void loadersOfOneTableWithAnIndexAllCommit() {
+    shutOutOldClients();
     var byNumber = KeyIndex.of(Part.class, "number", Integer.class);
     long refused = refusedLoadersOf(1, tx -> tx.createTable(Part.class, byNumber));
 
@@ -63,23 +76,8 @@ final class ManyLoadersTest {
     }
   }
 
-  @Test
-  void aNewTableKeepsTheOldFormatWhileTheNodeServesAnOldClient() {
-    User founder = scene.connect(scene.leader());
-    assertThat(formatOfNewTable(founder)).isEqualTo(TableFormat.SPREAD);
-
-    scene.cluster.setRelease("ann", ReleaseNumber.parse("0.7"));
-    scene.connect(scene.leader(), options -> options.withName("ann"));
-
-    assertThat(formatOfNewTable(founder)).isEqualTo(TableFormat.TYPED);
-  }
-
-  private static TableFormat formatOfNewTable(User founder) {
-    return founder.call(
-        db -> {
-          long table = Keelson.of(db).update(tx -> tx.createTable(Part.class)).id();
-          return db.read(view -> TableDefinition.read(view, table).format());
-        });
+  private void shutOutOldClients() {
+    scene.order(scene.leader(), new Request.Admin.SetOldestClient(ReleaseNumber.parse("0.8")));
   }
 
   private long refusedLoadersOf(int tableCount) {

@@ -72,7 +72,11 @@ final class EditReserver {
       return false;
     }
     long askedNanos = now();
-    state.shared.savePace.takePrediction().ifPresent(nanos -> reserve(ObjectSet.of(id), nanos, null));
+    state
+        .shared
+        .savePace
+        .takePrediction()
+        .ifPresent(nanos -> reserve(ObjectSet.of(id), nanos, null));
     beganNanos += now() - askedNanos; // A wait for others says nothing of this program's pace.
     return reservation != null;
   }
@@ -123,7 +127,8 @@ final class EditReserver {
     ObjectSet written = ObjectSet.of(state.log.objects.ids().filter(reads::contains).toArray());
     try {
       reservation =
-          EarlyReservation.await(state.shared, state.log.cache, reads, written, nanos, before, deadline);
+          EarlyReservation.await(
+              state.shared, state.log.cache, reads, written, nanos, before, deadline);
     } catch (UnavailableException | OverloadedException e) {
       // The call goes on without one, and an edit may well be made offline.
     }

@@ -24,30 +24,20 @@ public enum TableFormat {
     this.number = number;
   }
 
-  /**
-   * Earlier releases refuse a table of format 3. So it waits for the end of the cluster's upgrade,
-   * and until the node serves no client of theirs.
-   */
+  /** No client that may connect refuses a new table. */
   static TableFormat ofNewTable(View view) {
-    return ((Tx) view).releases() instanceof NodeStatus.Releases releases
-            && isAtLeast(releases.clusterVersion(), FormatVersion.V0_8)
-            && releases.clients().stream()
-                .allMatch(clients -> isAtLeast(clients.release(), FormatVersion.V0_8))
-        ? SPREAD
-        : TYPED;
+    return allClientsKnow(view, FormatVersion.V0_8) ? SPREAD : TYPED;
   }
 
   /** The format that a table in this one may take on. No client that may connect loses a table. */
   TableFormat upgraded(View view) {
-    return this == UNTYPED
-            && ((Tx) view).releases() instanceof NodeStatus.Releases releases
-            && isAtLeast(releases.oldestClient(), FormatVersion.V0_6)
-        ? TYPED
-        : this;
+    return this == UNTYPED && allClientsKnow(view, FormatVersion.V0_6) ? TYPED : this;
   }
 
-  private static boolean isAtLeast(String release, FormatVersion version) {
-    return !release.isEmpty()
-        && !ReleaseNumber.parse(release).isBefore(ReleaseNumber.parse(version.release()));
+  private static boolean allClientsKnow(View view, FormatVersion version) {
+    return ((Tx) view).releases() instanceof NodeStatus.Releases releases
+        && !releases.oldestClient().isEmpty()
+        && !ReleaseNumber.parse(releases.oldestClient())
+            .isBefore(ReleaseNumber.parse(version.release()));
   }
 }

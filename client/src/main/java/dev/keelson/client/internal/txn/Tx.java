@@ -358,11 +358,14 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     protection.lift();
   }
 
-  /** How far the cluster's upgrade has come. Null in an offline edit. */
+  /** How far the cluster's upgrade has come. Null in an offline edit, and for a group. */
   public NodeStatus.@Nullable Releases releases() {
     checkOpen();
     if (releases == null) {
       fetcher.readIndex(cache, deadline()); // A node gives its status from its own ledger.
+      if (cache.knownRights().isRestricted()) {
+        return null;
+      }
       releases =
           new Caller(session, deadline())
               .call(cache, new Request.Admin.Status(), Reply.Status.class)
