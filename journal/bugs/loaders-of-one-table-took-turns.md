@@ -38,4 +38,7 @@ Every table pays for its trees, so they stay at 131. With 232 batches in flight 
 
 **Still open.** Tables of format 2, and so those of a cluster with default settings. And a table that has indexes while it is loaded. A batch has keys in all 131 trees of a key index, as rising tags need, and a box index has one tree. No choice of trees keeps such batches apart: the servers would have to merge entries. That was not tried.
 
+**What failed for format 2.** With blocks alone, the tester's program carries 32,000 members a second, but 126 calls are still refused. They queued while the tree was small, for nodes that every batch then needed.
+So [a queued batch looked again](a-queued-batch-looks-again.diff) after 3 and 9 s, and asked for the nodes that it needed by then. Two runs had 47 and 11 failures, at 20,000 and 25,000 a second, and three of those were now a `ConflictException`. It was not kept. Looking again until the timeout is the next thing to try.
+
 **Tests.** `ManyLoadersTest`, in which about 47 of 64 loaders were refused. It passes in format 3. Its tests in format 2 and with an index are expected to fail. `TableFormatTest` has both kinds of list.
