@@ -9,30 +9,42 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A cache file kept a lost commit after the workstation had used the new site](a-cache-file-kept-a-lost-commit.md)
 - [In an outage, a change waited and then showed a key that queries miss](a-change-was-unchecked-in-an-outage.md)
 - [A closed working directory stopped a restore, and named no remedy](a-closed-directory-stopped-a-restore.md)
+- [A column of a query followed a planted reference](a-column-followed-a-planted-reference.md)
 - [`update` and `revert` stored what no class reads](a-command-stored-what-no-class-reads.md)
+- [A commit kept its own parts out of the staging area](a-commit-kept-its-own-parts-out.md)
 - [A copied ship got duplicates of its catalogue's articles](a-copied-ship-duplicated-its-catalogue.md)
 - [A copy joined two keys of a map](a-copy-joined-two-keys-of-a-map.md)
 - [A copy's merge counted as shown](a-copys-merge-counted-as-shown.md)
 - [A discard missed a redone edit](a-discard-missed-a-redone-edit.md)
+- [A disk that was full from the start stopped its shards](a-disk-that-was-full-from-the-start.md)
+- [A drag waited for the object that it referred to](a-drag-waited-for-what-it-referred-to.md)
+- [A grant from before `upgrade finish` went missing](a-grant-from-before-the-upgrade-went-missing.md)
+- [A group could not read the log after a restore](a-group-lost-the-log-after-a-restore.md)
 - [A group read the message of a commit that also changed a root](a-group-read-the-message-of-a-commit-to-a-root.md)
 - [A group saw the names of other ships, and open views kept withdrawn data](a-group-saw-the-names-of-other-ships.md)
 - [A group could undo a step of a copy](a-group-undid-a-step-of-a-copy.md)
 - [A group used up the firm's room for locks](a-group-used-up-the-room-for-locks.md)
 - [A cache that a group had filled erased other ships' roots](a-groups-cache-erased-other-ships-roots.md)
+- [A group's export had half an import](a-groups-export-had-half-an-import.md)
 - [A commit that was larger than the share took later commits along](a-heavy-commit-took-later-ones-along.md)
+- [A large value in a full cache was decoded at every read](a-hot-value-was-decoded-at-every-read.md)
 - [A kept conflict left a sum wrong](a-kept-conflict-left-a-sum-wrong.md)
 - [A large undo shows half a state](a-large-undo-shows-half-a-state.md)
 - [A large undo stopped half done at a claimed set](a-large-undo-stopped-at-a-claimed-set.md)
 - [A long client name waited for the timeout](a-long-client-name-waited-for-the-timeout.md)
+- [A map with lists for keys refused its first set](a-map-refused-its-first-set.md)
 - [A merge asked about a field that a modify had left alone](a-merge-asked-about-a-field-that-a-modify-left.md)
+- [A merge dropped a modify that equalled an undisplayed change](a-merge-dropped-an-equal-modify.md)
 - [Any message could pass a commit off as undone](a-message-passed-a-commit-off-as-undone.md)
 - [A mirror confirmed what a restart lost](a-mirror-confirmed-what-a-restart-lost.md)
+- [A modify replaced its own transaction's write of bytes](a-modify-replaced-a-write-of-bytes.md)
 - [A moment without file descriptors ended a node](a-moment-without-descriptors-ended-a-node.md)
 - [A moment without room dropped all history](a-moment-without-room-dropped-the-history.md)
 - [A group's member ended the claims of an engineer with the same name](a-namesake-in-a-group-ended-a-claim.md)
 - [A program with a new key could not commit](a-new-key-could-not-commit.md)
 - [A pan left no offline picture](a-pan-left-no-offline-picture.md)
 - [A plain backup finished an older one](a-plain-backup-finished-an-older-one.md)
+- [Each plain put clashed after a restore or a take-over](a-plain-put-clashed-after-a-restore.md)
 - [A plain put replaced what it had not read](a-plain-put-replaced-what-it-had-not-read.md)
 - [A promotion numbered backwards](a-promotion-numbered-backwards.md)
 - [A put dropped a change to a shared array](a-put-dropped-a-change-to-a-shared-array.md)
@@ -42,6 +54,10 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A redo lost a removal when a key changed](a-redo-lost-a-removal-when-a-key-changed.md)
 - [A redraw called a live object missing](a-redraw-called-a-live-object-missing.md)
 - [A redraw went behind what the session had told](a-redraw-went-behind-what-the-session-told.md)
+- [A passing refusal starved an update beside a hot object](a-refusal-starved-an-update.md)
+- [A refused step of a drag stalled the viewer](a-refused-drag-step-stalled-the-viewer.md)
+- [A renewal took silence for "no node is left out"](a-renewal-took-silence-for-all-nodes.md)
+- [A shard that was opened again could repeat a lost one's ids](a-reopened-shard-repeated-ids.md)
 - [A repeated revert took back a colleague's work](a-repeated-revert-undid-a-colleague.md)
 - [A restarted rehearsal forgot the names that its original had revoked](a-restarted-rehearsal-forgot-revoked-names.md)
 - [A restore numbered backwards](a-restore-numbered-backwards.md)
@@ -60,17 +76,25 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A salvage followed the abandoned history](a-salvage-followed-the-abandoned-history.md)
 - [A salvage takes a deposed leader for a fork](a-salvage-takes-a-deposed-leader-for-a-fork.md)
 - [A save said that it wrote nothing](a-save-said-that-it-wrote-nothing.md)
+- [A second promotion took away rights that nobody had withdrawn](a-second-promotion-took-rights-away.md)
 - [A shard rested on one disk after a take-over](a-shard-rested-on-one-disk-after-a-take-over.md)
 - [A sheet's value locked an object with a `float`](a-sheet-locked-an-object-with-a-float.md)
+- [A sheet stored the values of an abandoned database](a-sheet-stored-an-abandoned-databases-values.md)
+- [A silent second site held up every program's start](a-silent-site-held-up-every-start.md)
 - [A slow holder made the cluster give up its history](a-slow-holder-lost-the-history.md)
 - [A slow reader hid behind a slow change](a-slow-reader-hid-behind-a-slow-change.md)
+- [A snapshot fetched changed objects many times over](a-snapshot-fetched-changed-objects-many-times.md)
 - [A stack of undos got slower with each one](a-stack-of-undos-got-slower-with-each.md)
 - [A large undo that had stopped could never end](a-stopped-undo-lost-its-history.md)
 - [A sum's 1,000 notes lost an addition twice, and refused good undos](a-sums-notes-ran-out.md)
 - [A switch-over lost claims, and accepted mirrors that could not serve](a-switch-over-lost-claims.md)
+- [A switch-over that was cut short left no site that could serve](a-switch-over-that-was-cut-short.md)
+- [A take-over forgot whom to keep out](a-take-over-forgot-whom-to-keep-out.md)
+- [After a long outage, a take-over needed the mirror that was down](a-take-over-needed-the-mirror-that-was-down.md)
 - [A right that was granted in a rehearsal went live unasked](a-trial-grant-went-live.md)
 - [A watch fell silent when a right was taken away](a-watch-fell-silent-at-a-withdrawal.md)
 - [A watch fetched its tables' definitions one by one](a-watch-fetched-its-tables-one-by-one.md)
+- [`addIndex` wrote with the square of the table's size](add-index-wrote-quadratically.md)
 - [A disk that ran short dropped all of its history at once](all-history-went-at-once.md)
 - [All mirrors gave up their state for values that were dropped](all-mirrors-gave-up-their-state-for-dropped-values.md)
 - [Three kinds of allowed work in areas are still refused](allowed-work-in-areas-is-refused.md)
@@ -78,9 +102,15 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A column that the user added to a sheet erased a field](an-added-column-erased-a-field.md)
 - [An interrupted query left half a sheet, and `update` stored its cut number](an-interrupted-query-left-half-a-sheet.md)
 - [An offline edit added a member of another type](an-offline-edit-added-a-stranger.md)
+- [An offline edit's display called a live object missing](an-offline-edit-called-a-live-object-missing.md)
 - [An undo filled the heap with old leaves](an-undo-filled-the-heap-with-old-leaves.md)
+- [An undo over a busy index took 50 s from afar](an-undo-of-a-busy-index-was-slow-from-afar.md)
+- [The undo of an addition read the whole later log](an-undo-of-an-addition-read-the-whole-log.md)
 - [An undo took back a commit that a revert had taken back](an-undo-took-back-a-reverted-commit.md)
 - [An undo took back a root or an entry that a colleague had set again](an-undo-took-back-an-entry-that-was-set-again.md)
+- [An update that found its work done was hidden from the next view](an-update-that-found-its-work-done-was-hidden.md)
+- [The undo of a revert left out what had cancelled out](cancelled-changes-returned-on-another-value.md)
+- [Commits of new objects slowed down with a cache file](commits-slowed-down-with-a-cache-file.md)
 - [A copy followed a group's reference to another ship](copy-followed-a-planted-reference.md)
 - [Python's `create_all` put other types into a table](create-all-puts-strangers-in-a-table.md)
 - [A group's denied copies opened shards](denied-copy-opened-shards.md)
@@ -91,6 +121,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A group's session file did not open after a restart](groups-session-file-did-not-open-after-a-restart.md)
 - [An import showed alternatives to the group](import-showed-alternatives-to-the-group.md)
 - [After a restore, a kept edit returned in another area](kept-edit-returned-in-another-area.md)
+- [The loaders of one table took turns](loaders-of-one-table-took-turns.md)
 - [A group's locks and claims outlasted its right](locks-and-claims-outlasted-a-withdrawal.md)
 - [A node on a new disk hid the areas](new-node-hid-the-areas.md)
 - [Offline edits went by stale areas](offline-edits-went-by-stale-areas.md)
@@ -108,6 +139,8 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Python read one subtype as another](python-reads-one-subtype-as-another.md)
 - [Python scanned all members with the same time](python-scanned-all-members-with-one-time.md)
 - [Two Python threads of one transaction lost a `modify`](python-threads-lose-a-modify.md)
+- [Python wrote a put in which nothing differed](python-wrote-a-put-of-no-change.md)
+- [Python's index missed an equal time that Java had stored](pythons-index-missed-an-equal-time.md)
 - [A query missed members that read as a `@Fallback`, or as a large double](query-misses-a-fallback.md)
 - [A followed query showed a key that queries miss](query-misses-a-key-that-its-record-alters.md)
 - [A promotion or a take-over repeated the wrong withdrawals](repeated-withdrawals-went-wrong.md)
@@ -116,12 +149,15 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Slow mirrors ran out of memory](slow-mirrors-ran-out-of-memory.md)
 - [`status` understated the history after a drop for room](status-understated-the-history.md)
 - [The torture checker excused more than deferred reads](the-checker-excused-more-than-deferred-reads.md)
+- [The commit time hid contention](the-commit-time-hid-contention.md)
 - [The mirror with the least room copied first](the-first-mirror-had-the-least-room.md)
 - [The history exceeded its share](the-history-exceeded-its-share.md)
 - [The leadership went to an unfit node](the-leadership-went-to-an-unfit-node.md)
 - [The log denied what the history had dropped](the-log-denied-what-the-history-lost.md)
 - [A start trusted the log's last bytes too far](the-log-trusted-bytes-that-it-had-not-stored.md)
 - [The object page disagreed with `get` and `query`](the-object-page-disagreed-with-get-and-query.md)
+- [The offline picture was given up before the next was whole](the-picture-was-given-up-too-soon.md)
+- [The second site confirmed a commit that a restore had lost](the-second-site-confirmed-what-a-restore-had-lost.md)
 - [Two event loops got one thread, and the tests hung](two-event-loops-got-one-thread.md)
 - [Two new nodes got one number](two-new-nodes-got-one-number.md)
 - [Two undos of dropped commits blocked a revert](two-old-undos-blocked-a-revert.md)

@@ -5,7 +5,9 @@
 - [Independent review of the changed tests of 0.8](independent-review-of-the-changed-tests-of-0-8.md)
 - [Independent tests of 0.7.0, and of its fixes](independent-tests-of-0-8.md)
 - [`oo7` against 0.6.0](oo7-against-0.6.0.md)
+- [A returning node, and a restart of all, on six servers](returning-and-restarting.md)
 - [Review of the tests that changed beside the work on speed](review-of-the-tests-changed-for-speed.md)
+- [Strictness that was given back](strictness-that-was-given-back.md)
 - [The figures of 0.8.0 on one machine](the-figures-of-0-8.md)
 - [The peak for minutes, on six servers](the-peak-for-minutes.md)
 - [0.7.0 at its limits](the-release-at-its-limits.md)
