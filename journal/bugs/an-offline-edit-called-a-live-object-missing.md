@@ -4,8 +4,11 @@
 
 **Cause.** [The fix for online edits](a-redraw-called-a-live-object-missing.md) rode on the check for targets that never existed. An offline edit cannot make that check, and skipped all of it.
 
-**Fix.** It looks at its targets in the cache too, and only leaves out the verdict. A target that the cache knows to be absent at the edit's snapshot brings the display forward.
+**Fix.** It looks at its targets in the cache too. One that the cache knows to be absent from the offline view is refused, as reading it there would be.
 
-**Cost.** From then on an object whose newer value had not come cannot be read offline, as after one's own commit.
+**Wrong guesses.** We first brought the display forward, as online. Another independent model tester showed that this made every large object that a colleague had just changed unreadable for the whole outage, which is worse than one refused edit.
+And for a while a merge with another fix skipped the look again, with no conflict. The tester's program showed that.
+
+**Cost.** An object that was first read in the last second before an outage may not be referred to during it.
 
 **Test.** `OfflineReferencesTest`.

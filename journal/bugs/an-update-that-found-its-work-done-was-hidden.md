@@ -4,8 +4,10 @@
 
 **Cause.** Her addition changed nothing, so it had no commit number, and only such a number kept later views from going back.
 
-**Fix.** An update that ends without writing counts what it has seen as the client's own work.
+**Fix.** An update that ends without writing counts the versions that it has read as the client's own work.
 
-**Cost.** With a cache file it may wait for the offline picture, as one that writes does.
+**Wrong guess.** We first took the newest version on the pages that it had read. Another independent model tester showed that a busy neighbour then stalled a viewer after each such update.
+
+**Cost.** With a cache file it may wait for the offline picture, if what it read has just changed.
 
 **Test.** `RecentAfterNewsTest.anUpdateThatFoundItsWorkDone`.

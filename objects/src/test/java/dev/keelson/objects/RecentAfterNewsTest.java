@@ -116,6 +116,16 @@ class RecentAfterNewsTest {
     assertThat(redraw()).isEqualTo(new Pipe(1));
   }
 
+  @Test
+  void norIsAnUpdateThatOnlyReadANeighbourOfTheChange() {
+    drawAndLetAColleagueWiden();
+    cacheTheChange();
+
+    ann.update(tx -> tx.get(fitting));
+
+    assertThat(redraw()).isEqualTo(new Pipe(1));
+  }
+
   /** The program has then not been told of it. */
   private void cacheTheChange() {
     Client client = (Client) ann.raw();

@@ -2,18 +2,20 @@ package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
-import dev.keelson.objects.ObjectView;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Ref;
 import dev.keelson.simulation.Scene.User;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +33,7 @@ class OfflineReferencesTest {
   private final Random random = new Random(1);
 
   @Test
-  void aTargetThatWasReadJustBeforeTheCutIsShown(@TempDir Path folder) {
+  void aTargetThatIsNewerThanTheViewIsRefusedAndTheViewStays(@TempDir Path folder) {
     Ref<Plan> plan = as(colleague, db -> db.update(tx -> tx.createApart(newPlan())));
     Ref<Article> first = as(colleague, db -> db.update(tx -> tx.createApart(new Article("old"))));
     Ref<Fitting> fitting = as(colleague, db -> db.update(tx -> tx.createApart(new Fitting(first))));
@@ -57,15 +59,13 @@ class OfflineReferencesTest {
       scene.world.run(SECONDS);
     }
 
-    as(laptop, _ -> session.write("use", tx -> tx.modify(fitting, _ -> new Fitting(added))));
+    Consumer<ObjectTransaction> use = tx -> tx.modify(fitting, _ -> new Fitting(added));
+    assertThatThrownBy(() -> laptop.call(_ -> session.write("use", use)))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("newer than the offline view");
 
-    Optional<Article> shown =
-        laptop.call(
-            _ -> {
-              ObjectView view = session.offline();
-              return view.find(view.get(fitting).article);
-            });
-    assertThat(shown).contains(new Article("new"));
+    assertThat(laptop.<Fitting>call(_ -> session.offline().get(fitting)).article).isEqualTo(first);
+    assertThat(laptop.<Plan>call(_ -> session.offline().get(plan))).isNotNull();
   }
 
   private Plan newPlan() {

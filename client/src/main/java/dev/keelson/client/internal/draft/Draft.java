@@ -3,6 +3,7 @@ package dev.keelson.client.internal.draft;
 import dev.keelson.client.Creator;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -617,8 +618,13 @@ public final class Draft extends Tx implements Structures.Holder, TableReader.Ho
             : null;
     if (then != null && then.number() != 0) {
       newestRead = Math.max(newestRead, then.number());
-    } else if (then != null || version <= snapshot() || !isOffline()) {
+    } else if (version <= snapshot() || !isOffline()) {
       newestRead = Math.max(newestRead, version);
+    } else if (then != null) {
+      // Nothing could complete a later view, so this edit would make other objects unreadable.
+      throw new UnavailableException(
+          "Nothing was edited. Object %d is newer than the offline view, so refer to it when connected."
+              .formatted(target));
     } // Otherwise an offline view cannot read the target, and so does not call it absent.
   }
 

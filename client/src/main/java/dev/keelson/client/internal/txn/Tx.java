@@ -491,7 +491,8 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
             shared.locks.checkNoneExpired(this);
             shared.claims.checkNoneBroken(this);
           }
-          countAsOwnWork(); // It may have found its work done.
+          // It may have found its work done, which no later view may deny.
+          session.runInOrder(() -> cache.picture.onOwnWork(newestVersionRead()));
           number = OptionalLong.of(Commit.NONE);
         }
       } else {
@@ -506,6 +507,19 @@ public class Tx extends UpdateAttempt implements OpenTransaction, ReservedRoots.
     } finally {
       end(number.isPresent());
     }
+  }
+
+  /** At most the snapshot, which stands for what the cache no longer has. */
+  private long newestVersionRead() {
+    long newest = 0;
+    for (int i = 0; i < reads.pageCount() && newest < snapshot(); i++) {
+      Page read = cache.page(reads.page(i));
+      for (long rest = reads.mask(i); rest != 0; rest &= rest - 1) {
+        int slot = Long.numberOfTrailingZeros(rest);
+        newest = Math.max(newest, read == null ? snapshot() : read.number(slot));
+      }
+    }
+    return Math.min(newest, snapshot());
   }
 
   private boolean movesPastConflicts() {

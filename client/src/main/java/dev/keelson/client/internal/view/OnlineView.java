@@ -335,11 +335,6 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return held;
   }
 
-  /** No later recent or offline view may go behind what this one has seen. */
-  protected final void countAsOwnWork() {
-    session.runInOrder(() -> cache.picture.onOwnWork(Math.min(newestSeen, snapshot)));
-  }
-
   private void noteSeen(Page holder) {
     newestSeen = Math.max(newestSeen, holder.newest());
   }
