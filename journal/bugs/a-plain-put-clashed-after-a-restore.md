@@ -20,4 +20,6 @@ Once the program has been given a different value, the digest is void, since a p
 
 **What still clashes.** An object has no digest if release 0.7.0 showed it, or if the cache had evicted it by the end of the display. The digests all go once the session's table of displays is full, so that it holds as many objects as before.
 
+An independent model tester found two more, for which no fix has been tried. The session's own save replaces the digest, so repeating a save that the restore lost clashes. And a display that throws voids the digest without comparing it. `aPlainPutRepeatsAnOwnSaveThatTheRestoreLost` is expected to fail.
+
 **Tests.** `aPlainPutOfAnObjectThatNobodyChangedIsSavedAfter...` in `MemorySessionRestoreTest` and `SecondSiteTest`. `afterARestoreAPlainPutClashesOnlyIfAnotherValueWasShown` has five ways that must still clash.

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -219,6 +220,22 @@ class MemorySessionRestoreTest extends RestoreFixture {
             changedAfter,
             shownOtherwiseAfter,
             givenOtherwiseAfter);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The save has replaced the digest of what was shown",
+      withExceptions = ConflictException.class)
+  void aPlainPutRepeatsAnOwnSaveThatTheRestoreLost() {
+    session.read(view -> view.get(main));
+    Path backup = backup(original);
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(6)));
+    assertThatCode(session::save).doesNotThrowAnyException();
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+
+    session.write("widen", tx -> tx.overwrite(main, new Pipe(6)));
+    session.save();
   }
 
   private void set(long id, byte[] value) {
