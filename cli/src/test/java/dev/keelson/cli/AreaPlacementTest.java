@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
@@ -66,6 +67,44 @@ class AreaPlacementTest extends AreaFixture {
 
     assertThat(seenBy(firm())).contains("for the navy");
     assertThat(seenBy(yard())).contains("for the ferry").doesNotContain("for the navy");
+  }
+
+  @Test
+  void editOfAReadOnlyAreaCreatesNothingInAnother() {
+    area("create", "navy");
+    area("grant", "navy", "yard", "read");
+    Ref<Part> hull = partIn("navy", "hull");
+    ObjectEditingSession session = open(yard()).edit();
+
+    assertThatThrownBy(
+            () ->
+                session.write(
+                    "new",
+                    tx -> {
+                      retag(tx, hull, "changed");
+                      tx.create(new Part("for the navy"), hull);
+                    }))
+        .isInstanceOf(AccessDeniedException.class);
+    assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void updateThatIsGrantedAnAreaWhileItRunsCreatesThere() throws IOException {
+    area("create", "navy");
+    area("grant", "navy", "yard", "read");
+    Ref<Part> hull = partIn("navy", "hull");
+
+    open(yard())
+        .write(
+            tx -> {
+              tx.create(new Part("for the navy"), hull);
+              area("grant", "navy", "yard", "write");
+              retag(tx, hull, "changed");
+            });
+
+    assertThat(seenBy(yard())).contains("for the navy");
+    area("grant", "navy", "yard", "none");
+    assertThat(seenBy(yard())).doesNotContain("for the navy");
   }
 
   @Test

@@ -1,13 +1,16 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Rights;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +59,9 @@ public final class AreaChoice {
   /** The area of the provisional objects, once one is chosen. */
   private @Nullable String provisional;
 
+  /** A group's rights, each time that they narrowed a choice. */
+  private final Set<Rights> narrowedBy = new LinkedHashSet<>();
+
   AreaChoice(Tx tx) {
     this.tx = tx;
   }
@@ -89,9 +95,13 @@ public final class AreaChoice {
 
   /** The area for an object with this neighbour, which may be 0. */
   public String areaNear(long neighbour) {
+    Rights known = rights();
     if (decides(neighbour)) {
       return rights().areaOf(Ids.shard(Math.abs(neighbour)));
-    } else if (!isOpenQuestion()) {
+    } else if (known.isRestricted() && (neighbour != 0 || tx.shared.area.isEmpty())) {
+      narrowedBy.add(known);
+    }
+    if (!isOpenQuestion()) {
       return tx.shared.homeArea(tx.cache);
     } else if (provisional == null) {
       provisional = likelyArea();
@@ -118,6 +128,7 @@ public final class AreaChoice {
 
   /** Throws if the body, which has ended, has left new objects in the wrong area. */
   void check() {
+    narrowedBy.forEach(this::checkAllowedBy);
     if (Arrays.stream(unsure.toSet().toArray()).allMatch(this::isDeleted)) {
       return;
     }
@@ -133,6 +144,26 @@ public final class AreaChoice {
       }
     }
     unsure.clear();
+  }
+
+  /**
+   * A new object was kept out of the areas that the group could not write. If the body changes one,
+   * it may belong there, and a later grant must not let it be stored elsewhere.
+   */
+  private void checkAllowedBy(Rights earlier) {
+    PageMasks changed = changed();
+    for (int i = 0; i < changed.pageCount(); i++) {
+      long page = changed.page(i);
+      if (earlier.mayWrite(page)) {
+        continue;
+      } else if (!rights().mayWrite(page) && !tx.isOffline()) {
+        tx.waitingFor(() -> tx.fetcher.readIndex(tx.cache, tx.deadline())); // For a new grant.
+      }
+      long id = Ids.of(page, Long.numberOfTrailingZeros(changed.maskOf(page)));
+      throw rights().mayWrite(page)
+          ? new MisplacedException(rights().areaOf(Ids.shard(id)))
+          : new AccessDeniedException(rights().denial(id, Areas.Right.WRITE).message());
+    }
   }
 
   private boolean isUnsure(long neighbour) {
@@ -158,11 +189,16 @@ public final class AreaChoice {
         && (!rights().isRestricted() || rights().writableAreas().size() > 1);
   }
 
-  private Set<String> changedAreas() {
-    Set<String> areas = new TreeSet<>();
+  private PageMasks changed() {
     PageMasks written = new PageMasks();
     written.addAll(tx.writes.ids());
     written.addAll(structures);
+    return written;
+  }
+
+  private Set<String> changedAreas() {
+    Set<String> areas = new TreeSet<>();
+    PageMasks written = changed();
     for (int i = 0; i < written.pageCount(); i++) {
       long page = written.page(i);
       if ((written.maskOf(page) & ~unsure.maskOf(page)) != 0) {
