@@ -39,6 +39,7 @@ public final class Simulation {
   private static final int SEEDS_A_LASTING_WORK = 32;
   private static final int SEEDS_A_TABLE_WORK = 64;
   private static final int SEEDS_A_SECOND_SITE = 16;
+  private static final int SEEDS_AN_AREA_WORK = 16;
   private static final int LARGE_BALLAST_BYTES = 2 << 20;
   private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
@@ -78,6 +79,8 @@ public final class Simulation {
         TableWork.run(seed, narrator).forEach(world.trace()::count);
       } else if (seed % SEEDS_A_SECOND_SITE == 2) {
         SiteNemesis.run(seed, narrator).forEach(world.trace()::count);
+      } else if (seed % SEEDS_AN_AREA_WORK == 3) {
+        AreaWork.run(seed, narrator).forEach(world.trace()::count);
       }
     } catch (RuntimeException | AssertionError | Violation e) {
       failure = e;

@@ -68,7 +68,7 @@ final class SiteNemesis {
     return world.trace().counts();
   }
 
-  private static Tuning drawTuning(World world) {
+  static Tuning drawTuning(World world) {
     return new Tuning(
         world.spread(16 << 10, 1 << 20),
         world.spread(300 * MILLIS, 5 * SECONDS),

@@ -5,6 +5,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.TakeOverPlan;
 import dev.keelson.client.internal.TakeOverRun;
+import dev.keelson.protocol.Areas;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
@@ -26,6 +27,7 @@ final class TwoSites {
   private final long roundTripMicros;
   private List<Machine> main;
   private List<Machine> second = new ArrayList<>();
+  private List<Areas.Withdrawal> withdrawals = List.of();
 
   /** The machines that the cluster has now are its main site. */
   TwoSites(Cluster cluster, long roundTripMicros) {
@@ -157,6 +159,11 @@ final class TwoSites {
     }
   }
 
+  /** What the cluster's folder notes, for take-overs to repeat. */
+  void setWithdrawals(List<Areas.Withdrawal> noted) {
+    withdrawals = noted;
+  }
+
   /** Runs the command once, as `keelson take-over` does. */
   TakeOverPlan takeOver(Machine... gone) {
     TakeOverPlan plan = startTakeOver(cluster.addWorkstation(), second, gone).get();
@@ -184,6 +191,7 @@ final class TwoSites {
           try (AdminClient admin = AdminClient.connect(options, operator)) {
             TakeOverRun run = admin.takeOver();
             run.declareGone(Stream.of(gone).map(Machine::id).toList());
+            run.keepOut(List.of(), withdrawals);
             TakeOverPlan plan = run.plan();
             return plan instanceof TakeOverPlan.Possible possible ? run.carryOut(possible) : plan;
           }

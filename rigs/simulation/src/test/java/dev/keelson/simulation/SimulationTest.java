@@ -65,6 +65,12 @@ class SimulationTest {
             "node pages_not_tracked",
             "undos too old",
             "past too old",
+            "area withdrawals",
+            "area denials",
+            "area edits offline",
+            "area saves",
+            "area ships lost",
+            "area watches denied",
             "LockedException",
             "OverloadedException")) {
       assertThat(campaign.counts().getOrDefault(path, 0L)).as(path).isPositive();

@@ -13,6 +13,7 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Cluster {
   private final List<Connection> connections = new ArrayList<>();
   private final Map<SiteAddress, SiteMachine> siteMachines = new HashMap<>();
   private final Map<String, ReleaseNumber> releases = new HashMap<>();
+  private final Map<String, String> groups = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Tap tap = new AllTaps();
   private int workstations;
@@ -114,6 +116,17 @@ public final class Cluster {
 
   ReleaseNumber releaseOf(String name) {
     return releases.getOrDefault(name, ReleaseNumber.CURRENT);
+  }
+
+  /** Makes the clients of this name members of a group, as their certificate would. */
+  public void setGroup(String name, String group) {
+    groups.put(name, group);
+  }
+
+  Principal principalOf(String name) {
+    return groups.get(name) instanceof String group
+        ? new Principal(name, Principal.Role.WRITER, false, 0, true, false, group, "")
+        : new Principal(name, Principal.Role.ADMIN);
   }
 
   public void addTap(Tap added) {

@@ -43,7 +43,7 @@ public final class Connection {
     this.up = cluster.network().new Pipe(workstation.site(), gateway.id(), false);
     this.down = cluster.network().new Pipe(gateway.id(), workstation.site(), false);
     this.client = new ClientEnd(listener);
-    up.send(() -> accept(new Principal(hello.name(), Principal.Role.ADMIN)));
+    up.send(() -> accept(cluster.principalOf(hello.name())));
   }
 
   public Workstation workstation() {
