@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Outcome;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A group's unsaved edits can be opened, listed and discarded, and saved where it has the right.
@@ -169,6 +171,29 @@ class GroupSessionsTest extends AreaFixture {
     assertThat(seenBy(yard())).contains("for the barge");
     area("grant", "barge", "yard", "none");
     assertThat(seenBy(yard())).doesNotContain("for the barge");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lost ids are looked up in the hidden area",
+      withExceptions = DatabaseReplacedException.class)
+  void editOfALostAreaIsSavedThoughAHiddenAreaHasItsShard() throws IOException {
+    Path backup = backup(cluster);
+    grantTheBarge();
+    Ref<Part> ofBarge = partIn("barge", "hull");
+    edit(yard(), "change", tx -> retag(tx, ofBarge, "for the barge"));
+    cluster = restored(cluster, backup);
+    area("create", "tug");
+    grantTheBarge();
+
+    try (ObjectEditingSession session = open(yard()).edit(file())) {
+      while (!session.clashes().isEmpty()) {
+        session.keepMine(session.clashes().getFirst());
+      }
+      session.save();
+    }
+
+    assertThat(seenBy(yard())).contains("for the barge");
   }
 
   /** It comes before the ferry in the alphabet. */
