@@ -267,7 +267,7 @@ final class AreaMember {
 
   private void save() {
     resolve();
-    for (List<EditingSession.Clash> clashes; !(clashes = session().clashes()).isEmpty(); ) {
+    for (var clashes = session().clashes(); !clashes.isEmpty(); clashes = session().clashes()) {
       if (clashes.getFirst().isSavedCopy() || world.chance(0.2)) {
         discard(clashes.getFirst().edit());
       } else {
