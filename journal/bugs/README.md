@@ -27,10 +27,12 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A cache that a group had filled erased other ships' roots](a-groups-cache-erased-other-ships-roots.md)
 - [A group's export had half an import](a-groups-export-had-half-an-import.md)
 - [A commit that was larger than the share took later commits along](a-heavy-commit-took-later-ones-along.md)
+- [A group cannot save its edit of a lost area that is back](a-hidden-area-shut-a-groups-file.md)
 - [A large value in a full cache was decoded at every read](a-hot-value-was-decoded-at-every-read.md)
 - [A kept conflict left a sum wrong](a-kept-conflict-left-a-sum-wrong.md)
 - [A large undo shows half a state](a-large-undo-shows-half-a-state.md)
 - [A large undo stopped half done at a claimed set](a-large-undo-stopped-at-a-claimed-set.md)
+- [A late grant left a new object in another ship](a-late-grant-left-an-object-in-another-ship.md)
 - [A long client name waited for the timeout](a-long-client-name-waited-for-the-timeout.md)
 - [A map with lists for keys refused its first set](a-map-refused-its-first-set.md)
 - [A merge asked about a field that a modify had left alone](a-merge-asked-about-a-field-that-a-modify-left.md)
@@ -77,6 +79,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A salvage takes a deposed leader for a fork](a-salvage-takes-a-deposed-leader-for-a-fork.md)
 - [A save said that it wrote nothing](a-save-said-that-it-wrote-nothing.md)
 - [A second promotion took away rights that nobody had withdrawn](a-second-promotion-took-rights-away.md)
+- [A session's retries were all cut short](a-sessions-retries-were-all-cut-short.md)
 - [A shard rested on one disk after a take-over](a-shard-rested-on-one-disk-after-a-take-over.md)
 - [A sheet's value locked an object with a `float`](a-sheet-locked-an-object-with-a-float.md)
 - [A sheet stored the values of an abandoned database](a-sheet-stored-an-abandoned-databases-values.md)
@@ -158,6 +161,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [The object page disagreed with `get` and `query`](the-object-page-disagreed-with-get-and-query.md)
 - [The offline picture was given up before the next was whole](the-picture-was-given-up-too-soon.md)
 - [The second site confirmed a commit that a restore had lost](the-second-site-confirmed-what-a-restore-had-lost.md)
+- [The version of a large object fetched its value](the-version-of-a-large-object-fetched-its-value.md)
 - [Two event loops got one thread, and the tests hung](two-event-loops-got-one-thread.md)
 - [Two new nodes got one number](two-new-nodes-got-one-number.md)
 - [Two undos of dropped commits blocked a revert](two-old-undos-blocked-a-revert.md)

@@ -2,8 +2,10 @@
 
 ## Of 0.8.0
 
+- [Areas in the simulation](areas-in-the-simulation.md)
 - [Independent review of the changed tests of 0.8](independent-review-of-the-changed-tests-of-0-8.md)
 - [Independent tests of 0.7.0, and of its fixes](independent-tests-of-0-8.md)
+- [Independent tests of the later fixes of 0.8.0](independent-tests-of-the-later-fixes.md)
 - [`oo7` against 0.6.0](oo7-against-0.6.0.md)
 - [A returning node, and a restart of all, on six servers](returning-and-restarting.md)
 - [Review of the tests that changed beside the work on speed](review-of-the-tests-changed-for-speed.md)

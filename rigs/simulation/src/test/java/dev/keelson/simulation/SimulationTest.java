@@ -19,7 +19,10 @@ class SimulationTest {
     if (!campaign.failures().isEmpty()) {
       Simulation.Result first = campaign.failures().getFirst();
       throw new AssertionError(
-          "See it again with: ./keelson simulate replay " + first.seed(), first.failure());
+          "Seeds %s fail. See the first again with: ./keelson simulate replay %d"
+              .formatted(
+                  campaign.failures().stream().map(Simulation.Result::seed).toList(), first.seed()),
+          first.failure());
     }
     // A run that reaches none of these would pass without having shown anything.
     for (String path :
