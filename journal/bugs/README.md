@@ -130,7 +130,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Offline edits went by stale areas](offline-edits-went-by-stale-areas.md)
 - [An offline object went to the area that was open last](offline-object-went-to-the-last-area.md)
 - [One failed look at a file erased a node](one-failed-look-erased-a-node.md)
-- [Bugs at the limits that stay open](open-at-the-limits.md)
+- [Bugs at the limits](open-at-the-limits.md)
 - [Open transactions began in a burst on a full link](open-transactions-began-in-a-burst.md)
 - [Ordinary sheets were refused, or for a false reason](ordinary-sheets-were-refused.md)
 - [A `Document`'s put swapped a set for a list inside an element](put-swaps-a-set-inside-a-list.md)

@@ -1,9 +1,6 @@
-# Bugs at the limits that stay open
+# Bugs at the limits
 
-Two of these nine are fixed, and lead to their own files. **No fix has been tried for the other seven.** None loses data or answers wrongly. Each has a row in the [known issues](../../docs/known-issues.md), and a test that is expected to fail.
-The causes come from reading the code and from the testers' controls, so no fix has confirmed them. The testers ran 0.7.0 on busy cores, and their times are rough.
-
-Each test throws an exception of its own, and only where the bug's bound is missed. A hang or a wrong answer fails it in the ordinary way.
+These nine stayed open after the first fixes of 0.8.0. Each now leads to a file of its own.
 
 ## Workstations pile onto one node after all have restarted
 
