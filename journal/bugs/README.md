@@ -118,6 +118,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [Python's `create_all` put other types into a table](create-all-puts-strangers-in-a-table.md)
 - [A group's denied copies opened shards](denied-copy-opened-shards.md)
 - [An export followed a group's reference to another ship](export-followed-a-planted-reference.md)
+- [Failed redials put an election off for ever](failed-redials-put-an-election-off.md)
 - [`follow` inside an update threw `ClassCastException`](follow-inside-an-update-threw-a-class-cast.md)
 - ["Full" had two meanings](full-had-two-meanings.md)
 - [A group could not duplicate an object that refers outside](group-could-not-copy-a-reference.md)

@@ -562,7 +562,10 @@ public final class Raft {
     if (following != null && following.leader() == node) {
       // If the leader lives, leader stickiness makes the pre-vote fail.
       stickyUntilMicros = Long.MIN_VALUE;
+      long plannedMicros = campaignMicros;
       campaignIn(AFTER_LINK_DOWN_MICROS + Math.min(deferenceMicros(), BRIEF_DEFERENCE_MICROS));
+      // Each failed redial tells of it again, which must not put the campaign off.
+      campaignMicros = Math.min(campaignMicros, plannedMicros);
     }
   }
 

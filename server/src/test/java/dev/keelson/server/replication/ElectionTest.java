@@ -53,6 +53,22 @@ class ElectionTest {
   }
 
   @Test
+  void votersThatAreCatchingUpElectALeaderThoughEachRedialFails() {
+    group.nominate(ANY);
+    group.node(2).logic().context.setCatchingUp(true);
+    group.node(3).logic().context.setCatchingUp(true);
+    group.node(1).crash();
+
+    for (int redial = 0; redial < 20; redial++) {
+      group.node(2).logic().onLinkDown(1);
+      group.node(3).logic().onLinkDown(1);
+      group.run(100);
+    }
+
+    assertThat(group.raft(2).leader()).isIn(2, 3);
+  }
+
+  @Test
   void voterGivesOneVoteInATermEvenAcrossARestart() {
     loseLeader();
     assertThat(grants(2, ask(term + 1, 99, term))).isTrue();

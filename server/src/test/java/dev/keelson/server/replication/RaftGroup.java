@@ -28,7 +28,7 @@ final class RaftGroup extends ScriptedNetwork<RaftGroup.Member> {
 
   /** One node's logic. */
   static final class Member implements NodeLogic, StateMachine {
-    private final CoreContext context;
+    final CoreContext context;
     private final List<Integer> members;
     private final Raft raft;
     private final QuorumRead quorumRead;
