@@ -47,6 +47,7 @@ A backup, an export or a copy carries the mark to where the undo cannot end. `un
 
 - A sum cannot be read for as long as the undo runs or lies stopped. Each part writes its root, so a lock on it stops the first part.
 - Entries weigh on the parts. 50,000 objects of 1.5 KB with scattered keys took 18 parts and 21 s, where they had taken 6 and 22 s. Beside a writer of the same index and sum it took 22 s. Each was run once, on a busy machine.
+- **A large index is written about once for each part. This is [open](../../docs/known-issues.md).** Parts are cut by object, so with scattered keys each touches nearly every leaf. That tester deleted an index of 60 MB with its 20,000 objects of 90 MB. The undo sent 1,770 MB in 38 commits and 34 s, where 0.7.0 sent 154 MB in 7 and 11 s. Ordering the objects by key might help where there is one index, and was not tried.
 - Release 0.7.0 cannot finish an undo whose entries this one has begun to put back. It refuses, and can undo the parts.
 
 ## Left as it is
@@ -56,7 +57,7 @@ A backup, an export or a copy carries the mark to where the undo cannot end. `un
 
 ## Tests
 
-`LargeUndoTest` checks each entry against its objects, and each total, after every part. Two of its tests are expected to fail, for the sum and for the chain. `HistorySurvivesTest` finishes an undo with entries from its baselines, and `ReleasedSumTest` has the way out.
+`LargeUndoTest` checks each entry against its objects, and each total, after every part. Three of its tests are expected to fail, for the sum, the chain and the rewritten index. `HistorySurvivesTest` finishes an undo with entries from its baselines, and `ReleasedSumTest` has the way out.
 
 Run once besides: 80 random programs with parts of 40 KB, which were stopped, given up in part, worked on and finished. Of 280,000 entries checked after a part, 148 lagged, and all of those had been passed from one object to another.
 And with the real 0.7.0: it began an undo that this release finished, finished one with only a sum, undid the parts of another, and added to the sum meanwhile.

@@ -9,6 +9,10 @@
 **Wrong guesses.** We first brought the display forward, as online. Another independent model tester showed that this made every large object that a colleague had just changed unreadable for the whole outage, which is worse than one refused edit.
 And for a while a merge with another fix skipped the look again, with no conflict. The tester's program showed that.
 
-**Cost.** An object that was first read in the last second before an outage may not be referred to during it.
+**Still [open](../../docs/known-issues.md).** An object that was first read in the last second before an outage may not be referred to during it, though 0.7.0 took that edit.
+And a `writeRecent` that needs no node does not know of the outage. It still brings the display forward, with the harm above, which 0.7.0 did not have.
 
-**Test.** `OfflineReferencesTest`.
+Both have one cause: the offline picture knows the new object as absent, so it lacks nothing, and the read does not wait for a later one.
+That wait would cure both, but each read of a colleague's new object would pay for a refill. It was not tried.
+
+**Test.** `OfflineReferencesTest`, in which two tests are expected to fail.

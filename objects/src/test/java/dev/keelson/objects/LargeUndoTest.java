@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LargeUndoTest {
   static final int DRAWINGS = 60;
   static final int MESH_BYTES = 1_400_000;
+  static final int SPARE_BYTES = 2 << 20;
 
   record Drawing(String tag, List<Ref<Drawing>> uses, Blob mesh) {
     Drawing small(String otherTag, List<Ref<Drawing>> otherUses) {
@@ -494,6 +496,42 @@ class LargeUndoTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Parts are cut by object, so each writes nearly every leaf",
+      withExceptions = LeavesWrittenAgain.class)
+  void anIndexIsWrittenAboutOnce() {
+    List<Ref<Drawing>> spare = registerSpare();
+    int keys = 4000;
+    int keyBytes = 500;
+    Random random = new Random(10);
+    Map<String, Ref<Drawing>> entries = new HashMap<>();
+    for (int i = 0; i < keys; i++) {
+      byte[] key = new byte[keyBytes / 2];
+      random.nextBytes(key);
+      entries.put(HexFormat.of().formatHex(key), spare.get(i % spare.size()));
+    }
+    db.write(tx -> register.putAll(tx, entries));
+    long mistake =
+        db.write(
+            tx -> {
+              spare.forEach(tx::delete);
+              register.delete(tx);
+            });
+    long sentBefore = db.stats().bytesSent();
+
+    db.history().undo(mistake);
+
+    long ofIndex = db.stats().bytesSent() - sentBefore - (long) spare.size() * SPARE_BYTES;
+    if (ofIndex > 2L * keys * keyBytes) {
+      throw new LeavesWrittenAgain();
+    }
+  }
+
+  static final class LeavesWrittenAgain extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Each has referred to the next, which now takes its key. */
   private long passKeysAround(List<Ref<Drawing>> spare) {
     IntFunction<Ref<Drawing>> next = i -> spare.get((i + 1) % spare.size());
@@ -511,7 +549,7 @@ class LargeUndoTest {
   private List<Ref<Drawing>> registerSpare() {
     List<Ref<Drawing>> spare =
         IntStream.range(0, 40)
-            .mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), 2 << 20))))
+            .mapToObj(i -> db.update(tx -> tx.create(drawing("s" + i, List.of(), SPARE_BYTES))))
             .toList();
     db.write(tx -> spare.forEach(each -> register.put(tx, keyOf(each), each)));
     return spare;
