@@ -43,6 +43,8 @@ The mark counts the parts, so they can be undone only newest first, and the firs
 It is one more number in the sum's notes, and no field: 0.7.0 takes a sum with another field for malformed, and would stop adding to it. So clients of 0.7.0 still read the lagging total, as their manual says.
 A backup, an export or a copy carries the mark to where the undo cannot end. `undo --release-sum` is the way out, and the fix's only new option.
 
+At first the refusal also ended every followed query that read the sum, as an independent model tester showed. Such a query now watches what it had read by then, and runs again when that changes. So it is silent for as long as a stopped undo lies.
+
 ## Cost
 
 - A sum cannot be read for as long as the undo runs or lies stopped. Each part writes its root, so a lock on it stops the first part.

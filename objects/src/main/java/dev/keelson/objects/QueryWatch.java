@@ -4,6 +4,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.UndoIncompleteException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.txn.Attempt;
@@ -37,8 +38,14 @@ final class QueryWatch<T> {
    */
   private static final int MOST_WATCHED_OF_A_TABLE = 2000;
 
+  /**
+   * @param versions null if the query has no answer until an undo ends
+   */
   private record Answer<T>(
-      Map<Ref<T>, Long> versions, List<Change<T>> changed, Attempt view, ObjectSet read) {}
+      @Nullable Map<Ref<T>, Long> versions,
+      List<Change<T>> changed,
+      Attempt view,
+      ObjectSet read) {}
 
   private final Database database;
   private final Function<ObjectView, Stream<Ref<T>>> query;
@@ -133,7 +140,16 @@ final class QueryWatch<T> {
   }
 
   private Answer<T> ask(View view) {
-    List<Ref<T>> found = query.apply(new ObjectView(view)).distinct().toList();
+    List<Ref<T>> found;
+    try {
+      found = query.apply(new ObjectView(view)).distinct().toList();
+    } catch (UndoIncompleteException e) {
+      if (reportedBy == null) {
+        throw e;
+      }
+      // It has read the sum, which the undo's end changes.
+      return new Answer<>(null, List.of(), (Attempt) view, ((Attempt) view).readSoFar());
+    }
     view.prefetch(ObjectView.ids(found));
     Map<Ref<T>, Long> versions = new LinkedHashMap<>();
     List<Change<T>> changed = new ArrayList<>();
@@ -153,9 +169,13 @@ final class QueryWatch<T> {
   }
 
   private void report(Answer<T> answer, boolean isFirst) {
+    Map<Ref<T>, Long> versions = answer.versions;
+    if (versions == null) {
+      return;
+    }
     List<Ref<T>> gone =
-        reported.keySet().stream().filter(ref -> !answer.versions.containsKey(ref)).toList();
-    reported = answer.versions;
+        reported.keySet().stream().filter(ref -> !versions.containsKey(ref)).toList();
+    reported = versions;
     reportedBy = answer.view;
     if (isFirst || !gone.isEmpty() || !answer.changed.isEmpty()) {
       ((Attempt.Watching) database).onReporting(answer.view);

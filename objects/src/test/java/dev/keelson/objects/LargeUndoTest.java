@@ -25,7 +25,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -493,6 +496,44 @@ class LargeUndoTest {
     try (var first = db.history().asOf(mistake + 1)) {
       assertThat(register.entries(first)).hasSameSizeAs(table.all(first).toList());
       assertThat(count.get(first)).isEqualTo(table.all(first).count());
+    }
+  }
+
+  @Test
+  void aFollowedQueryWaitsForItsSum() throws InterruptedException {
+    List<Ref<Drawing>> spare = registerSpare();
+    Ref<Drawing> alarm = db.update(tx -> tx.createApart(drawing("off", List.of(), 1)));
+    long mistake =
+        db.write(
+            tx -> {
+              spare.forEach(tx::delete);
+              tx.modify(alarm, old -> old.small("still off", List.of()));
+              count.add(tx, -1);
+            });
+    try (var _ = colleague.lock(alarm)) {
+      assertThatThrownBy(() -> db.history().undo(mistake))
+          .isInstanceOf(UndoIncompleteException.class);
+    }
+    CountDownLatch hasTried = new CountDownLatch(1);
+    BlockingQueue<Matches<Drawing>> told = new LinkedBlockingQueue<>();
+
+    // Only the run that fails reads the sum, and the undo's end changes nothing else that it read.
+    try (var _ =
+        colleague.follow(
+            view -> {
+              if (view.findRoot(COVER).isEmpty()) {
+                return Stream.<Ref<Drawing>>empty();
+              }
+              hasTried.countDown();
+              return count.get(view) == 0 ? Stream.of(alarm) : Stream.empty();
+            },
+            told::add)) {
+      assertThat(told.take().present()).isEmpty();
+      db.write(tx -> tx.setRoot(COVER, alarm));
+      hasTried.await();
+      db.history().undo(mistake);
+
+      assertThat(told.take().present()).extracting(Change::ref).containsExactly(alarm);
     }
   }
 
