@@ -27,7 +27,7 @@ Each of these guards against a leak that the first design on paper had:
 | Make a commit for each withdrawal | `promote` would then find commits that the backup lacks, and a standby would be unfit |
 | Note the time of day | Clocks decide nothing that is correct |
 
-**The price.** Two fields in the areas. A backup of a database with such a grant has format 6, which 0.7.0 cannot read. Grants have no serials before `upgrade finish`, which [at first stayed so](a-grant-from-before-the-upgrade-went-missing.md).
+**The price.** Two fields in the areas. A backup of a database with such a grant has format 6, which 0.7.0 cannot read. Grants have no serials before `upgrade finish`, which [stays so](a-grant-from-before-the-upgrade-went-missing.md).
 
 **If the standby missed the second grant and the original is lost,** the right at first stayed away. That was known by reading, and `grantThatTheStandbyMissedOutlastsTheOriginalAsFarAsItStillStood` showed it.
 The folder now notes such a grant with its serial, and `promote` goes by that where no leader of the original answers. The standby then has what a new restore of its backup would have.

@@ -14,6 +14,6 @@
 | Compare the sibling with its backup | It misses a right that was given and taken away there, which would then return |
 | Keep each withdrawal in the area | Backups would have to carry them, and every client would be sent them |
 
-**The price.** A field in the ledger, which grows by a name for each group that ever had a right to an area. A database at version 0.7 has none, and all that it lacks still counts as withdrawn.
+**The price.** A field in the ledger, which grows by a name for each group that ever had a right to an area. A database at version 0.7 has none, and all that it lacks still counts as withdrawn. So does a missing grant [from before the upgrade](a-grant-from-before-the-upgrade-went-missing.md), which has no serial.
 
 **Tests.** `LastingWithdrawalsTest.promotionTakesFromASiblingWhatItHasLostButNotWhatItNeverHad`. `siblingOfALaterBackupShowsWhatWasWithdrawnBetweenTheTwo` guards against a leak, and passed before too.

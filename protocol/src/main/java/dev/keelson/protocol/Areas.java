@@ -34,8 +34,7 @@ public record Areas(List<Area> all) {
    * A group's right.
    *
    * @param serial says when a live database last raised it: above the area's earlier serials, and
-   *     above the newest commit, so it rises through restores and take-overs too. 0 if unknown,
-   *     until an upgrade or a restore {@linkplain Areas#numberedAt numbers} it
+   *     above the newest commit, so it rises through restores and take-overs too. 0 if unknown
    */
   public record Grant(
       String group, Right right, @Since(value = FormatVersion.V0_8, droppable = true) long serial) {
@@ -78,14 +77,6 @@ public record Areas(List<Area> all) {
     /** No grant so far has a higher serial, and all later ones do. */
     public long serialAt(long newestCommit) {
       return Math.max(lastSerial, newestCommit);
-    }
-
-    private Area numberedAt(long commit) {
-      List<Grant> numbered =
-          grants.stream()
-              .map(one -> one.serial == 0 ? new Grant(one.group, one.right, commit) : one)
-              .toList();
-      return new Area(name, opened, numbered, serialAt(commit));
     }
 
     public List<Integer> shards() {
@@ -142,14 +133,6 @@ public record Areas(List<Area> all) {
 
   public Optional<Area> named(String name) {
     return all.stream().filter(area -> area.name.equals(name)).findFirst();
-  }
-
-  /**
-   * These areas, as known to stand at a commit. Grants without a serial get one, which outdates the
-   * withdrawals that were noted before that commit.
-   */
-  public Areas numberedAt(long commit) {
-    return new Areas(all.stream().map(area -> area.numberedAt(commit)).toList());
   }
 
   /** Whether a group has more than this withdrawal leaves it. */

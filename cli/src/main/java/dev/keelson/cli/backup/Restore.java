@@ -301,7 +301,7 @@ public final class Restore {
       admin.provision(shard, next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next);
     }
     if (!areas().isEmpty()) {
-      admin.restoreAreas(areas().numberedAt(contents().header().commitNumber()));
+      admin.restoreAreas(areas());
     }
   }
 }

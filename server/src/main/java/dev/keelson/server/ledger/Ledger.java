@@ -770,10 +770,7 @@ public final class Ledger {
         rights.clear();
         if (!claimsHadGroups && version().includes(FormatVersion.V0_8)) {
           restoredAreas = notesRestoredAreas() ? areas : Areas.NONE;
-          widestAreas = areas.numberedAt(commitNumber + 1);
-          if (!isRehearsal()) { // Its original's withdrawals must still reach a rehearsal.
-            areas = widestAreas;
-          }
+          widestAreas = areas;
           claims.assignGroups(clients.groupsByName());
           endWhatRightsForbid();
         }

@@ -19,6 +19,9 @@ import java.util.Locale;
 
 /** Takes away again the rights that a restore or a take-over would bring back, and no more. */
 final class LostWithdrawals {
+  static final String MAY_BE_MISSING =
+      "A right that was granted again may be missing. See `keelson area list`.";
+
   private LostWithdrawals() {}
 
   static List<Withdrawal> notedIn(List<ClusterFolder> folders) throws IOException {
@@ -46,7 +49,11 @@ final class LostWithdrawals {
     List<Request.Admin.Grant> due;
     try {
       Areas there = brief.rightsAt(leader).areas();
-      due = own.grantsAgain(target.rightsAtAny(database.gateways()).restored(), there);
+      // A grant without a serial may be the very one that the backup has.
+      due =
+          own.grantsAgain(target.rightsAtAny(database.gateways()).restored(), there).stream()
+              .filter(one -> isNumbered(one, there))
+              .toList();
     } catch (KeelsonException e) {
       return; // Before version 0.8 a grant does not say when it was made.
     }
@@ -76,10 +83,14 @@ final class LostWithdrawals {
     try {
       ofBackup = missed.isEmpty() ? Areas.NONE : target.rightsAtAny(database.gateways()).restored();
     } catch (KeelsonException e) {
-      out.println("A right that was granted again may be missing. See `keelson area list`.");
+      out.println(MAY_BE_MISSING);
       return;
     }
     grant(own.grantsAgain(ofBackup, missed), target, noted, out);
+  }
+
+  private static boolean isNumbered(Request.Admin.Grant one, Areas there) {
+    return there.named(one.area()).orElseThrow().ownGrantOf(one.grant().group()).serial() != 0;
   }
 
   private static void grant(

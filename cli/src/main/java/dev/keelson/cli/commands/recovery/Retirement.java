@@ -266,13 +266,19 @@ final class Retirement {
     List<Long> lineage = new ArrayList<>(Original.databasesIn(successor.source()));
     lineage.add(successor.identity());
     var noted = LostWithdrawals.notedIn(WithdrawalNotes.foldersOf(lineage, folder, own));
-    for (String leader : rivals.leaders()) {
-      LostWithdrawals.grantAgain(leader, admin, rehearsal, noted, out);
-    }
-    if (rivals.leaders().isEmpty()) {
+    if (WithdrawalNotes.foldersOf(List.of(successor.identity()), folder, own).isEmpty()) {
+      // Only its own folder knows what was withdrawn in the rehearsal alone.
+      if (!noted.isEmpty()) {
+        out.println(LostWithdrawals.MAY_BE_MISSING);
+      }
+    } else if (rivals.leaders().isEmpty()) {
       List<Long> originals = Original.databasesIn(successor.source());
       LostWithdrawals.grantAgain(
           WithdrawalNotes.foldersOf(originals, folder, own), rehearsal, noted, out);
+    } else {
+      for (String leader : rivals.leaders()) {
+        LostWithdrawals.grantAgain(leader, admin, rehearsal, noted, out);
+      }
     }
     for (String address : rivals.bestInformed()) {
       LostWithdrawals.follow(address, admin, cluster, rehearsal, out);
