@@ -16,6 +16,6 @@
 
 **A wrong first try.** The commit that sets the roots deleted the notice. That commit can be undone, which would have brought the notice back.
 
-**Cost.** One object and one root while the load runs. A load by 0.7.0's command posts none, and 0.7.0's `undo` does not know that a notice is the library's own. If 0.7.0's command discards a load that 0.8.0 began, the notice stays. It then lists only empty pages, and exports are right.
+**Cost.** One object and one root while the load runs. A load by 0.7.0's command posts none, and 0.7.0's `undo` does not know that a notice is the library's own. If 0.7.0's command discards a load that 0.8.0 began, the notice stays [until `discard-import` removes it](a-loads-notice-stayed-for-ever.md). It lists only empty pages, and exports are right.
 
 **Tests.** `AreaPlacementTest.groupsExportLeavesOutAnUnfinishedImport` and `groupsExportHasACopyFromTheCommitThatNamesIt`.

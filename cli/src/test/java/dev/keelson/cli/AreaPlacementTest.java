@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.AccessDeniedException;
@@ -17,6 +18,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.table.LoadNotice;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Writer;
 import dev.keelson.objects.Keelson;
@@ -33,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -281,21 +284,8 @@ class AreaPlacementTest extends AreaFixture {
 
   @Test
   void groupsExportLeavesOutAnUnfinishedImport() throws IOException {
-    String text =
-        """
-        {"root": "deck", "id": "p"}
-        {"id": "p", "type": "Part", "value": {"tag": "imported"}}
-        """;
-    Reporter killer =
-        message -> {
-          if (message.get().startsWith("Stored")) {
-            throw new Killed();
-          }
-        };
     partIn("ferry", "earlier");
-    Importer killed = new Importer(connect(firm().withArea("ferry")), false, killer);
-    assertThatThrownBy(() -> killed.run(new ByteArrayInputStream(text.getBytes(UTF_8)), scratch))
-        .isInstanceOf(Killed.class);
+    String text = killAnImport();
 
     for (ClientOptions client : List.of(firm(), yard())) {
       assertThat(seenBy(client)).contains("earlier").doesNotContain("imported", "keelson.");
@@ -308,6 +298,30 @@ class AreaPlacementTest extends AreaFixture {
     assertThat(db.read(View::roots)).containsOnlyKeys("deck");
     db.history().undo(lastCommitNamed(db, "Set the roots of an import"));
     assertThat(db.read(View::roots)).isEmpty();
+  }
+
+  @Test
+  void noticeOfALoadIsDiscardedOnlyOnceItsJournalIsGone() {
+    var _ = killAnImport();
+    Database db = connect(firm());
+    Map<String, Long> notices = db.read(LoadNotice::all);
+    String notice = notices.keySet().iterator().next();
+    keelson("discard-import", notice, cluster.at()).failsWith("No unfinished import");
+    assertThat(db.read(LoadNotice::all)).isEqualTo(notices);
+
+    // So ends a load under 0.7.0's command, which knows no notice.
+    String journal = ImportJournal.all(db).getFirst().root();
+    db.write(
+        tx -> {
+          ReservedRoots.allowIn(tx);
+          tx.delete(tx.root(journal).orElseThrow());
+          tx.removeRoot(journal);
+        });
+    keelson("discard-import", notice, cluster.at()).succeeds();
+
+    assertThat(db.read(View::roots)).isEmpty();
+    assertThat(db.<byte[]>read(view -> view.get(notices.get(notice)))).isNull();
+    keelson("discard-import", notice, cluster.at()).failsWith("No unfinished import");
   }
 
   @Test
@@ -335,6 +349,25 @@ class AreaPlacementTest extends AreaFixture {
       assertThat(Files.readString(file).contains("\"id\"")).isEqualTo(commit == named);
     }
     assertThat(db.raw().read(View::roots).keySet()).noneMatch(ReservedRoots::isOfJournal);
+  }
+
+  /** Leaves one unfinished in the ferry, and returns its input. */
+  private String killAnImport() {
+    String text =
+        """
+        {"root": "deck", "id": "p"}
+        {"id": "p", "type": "Part", "value": {"tag": "imported"}}
+        """;
+    Reporter killer =
+        message -> {
+          if (message.get().startsWith("Stored")) {
+            throw new Killed();
+          }
+        };
+    Importer killed = new Importer(connect(firm().withArea("ferry")), false, killer);
+    assertThatThrownBy(() -> killed.run(new ByteArrayInputStream(text.getBytes(UTF_8)), scratch))
+        .isInstanceOf(Killed.class);
+    return text;
   }
 
   private static long lastCommitNamed(Database db, String message) {

@@ -8,6 +8,7 @@ import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.table.LoadNotice;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,6 +27,10 @@ public final class DiscardImportCommand extends Subcommand {
   public Integer call() {
     try (Database database =
         Client.connectAsOperator(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
+      if (database.<Boolean>update(tx -> LoadNotice.removeIfOrphaned(tx, root))) {
+        out().println("Removed that root. Its import or copy had already ended.");
+        return 0;
+      }
       Progress progress = progress();
       ImportJournal.Removal removal = find(database).remove(status -> progress.say(status.get()));
       out()

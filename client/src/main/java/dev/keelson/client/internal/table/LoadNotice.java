@@ -50,6 +50,24 @@ public final class LoadNotice {
             });
   }
 
+  /**
+   * Removes the notice with this root if its journal is gone. The command of 0.7.0 leaves it so.
+   *
+   * @return false if the root is no notice's, or the journal is still there
+   */
+  public static boolean removeIfOrphaned(Transaction tx, String root) {
+    if (!root.startsWith(ReservedRoots.LOAD_NOTICE) || tx.root(root).isEmpty()) {
+      return false;
+    }
+    long journal = Long.parseLong(root.substring(ReservedRoots.LOAD_NOTICE.length()));
+    if (tx.get(journal) != null) {
+      return false;
+    }
+    ReservedRoots.allowIn(tx);
+    remove(tx, journal);
+    return true;
+  }
+
   /** The notices' ids, by their roots. */
   public static Map<String, Long> all(View view) {
     Map<String, Long> all = new TreeMap<>(view.roots());
