@@ -53,7 +53,7 @@ And a followed query over `roots()` missed a grant, which changes no object. It 
 
 A second one found two more:
 
-- **A lookup passes other areas' pages, which are then in the read set.** Withdrawing one of those areas failed the transaction, as `upgrade finish` did one that had read the stored page. All pages of roots have the same versions, so gateways now validate a read of any, and a client checks a withdrawn one on a page that it still has (`withdrawalOfAnAreaThatALookupPassedFailsNoTransaction`). My first fix missed the attempt that repeats a body's reads for its indexes, and the refresh before a rerun, which found the page still cached for a followed query. A transaction that is open through such a change loses its check by name: any change to that bucket is then a conflict.
+- **A lookup passes other areas' pages, which are then in the read set.** Withdrawing one of those areas failed the transaction, as `upgrade finish` did one that had read the stored page. All pages of roots have the same versions, so gateways now validate a read of any, and a client checks a withdrawn one on a page that it still has (`withdrawalOfAnAreaThatALookupPassedFailsNoTransaction`). My first fix missed the attempt that repeats a body's reads for its indexes, and the refresh before a rerun, which found the page still cached for a followed query. A transaction that is open through such a change loses its check by name: any change to that bucket is then a conflict. That bug is open (`transactionThatIsOpenThroughAWithdrawalConflictsOnlyOverItsOwnRoot`, expected to fail). A fix would look its names up again on the pages that it has now, which I have not tried.
 - **Many areas took a round trip for each bucket of each,** 12,800 for 200 areas and 100,000 roots, since every area's query was charged the stored bytes. Like queries now share one stored read, which is decoded once, and a lookup fetches its bucket of all areas together (`manyAreasPagesCostTheStoredBucketsBytesOnce`).
 
 ## The first design, which was undone

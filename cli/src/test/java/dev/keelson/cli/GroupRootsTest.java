@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group knows exactly the roots that lead into its areas, and everybody else all of them. */
 class GroupRootsTest extends AreaFixture {
@@ -140,12 +141,7 @@ class GroupRootsTest extends AreaFixture {
   void openTransactionConflictsOnlyOverItsOwnRoot() {
     area("grant", "tug", "yard", "read");
     Database yard = connect(yard());
-    String neighbour =
-        IntStream.range(0, 500)
-            .mapToObj(i -> "SECRET-" + i)
-            .filter(name -> Roots.bucketOf(name) == Roots.bucketOf("main"))
-            .findFirst()
-            .orElseThrow();
+    String neighbour = neighbourOf("main");
 
     try (var tx = yard.begin()) {
       long id = tx.root("main").orElseThrow();
@@ -190,6 +186,25 @@ class GroupRootsTest extends AreaFixture {
       catchesUp.commit();
       owner.write(tx -> tx.setRoot("main", other));
       assertThatThrownBy(stale::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The names in a withdrawn area's bucket can no longer be compared",
+      withExceptions = ConflictException.class)
+  void transactionThatIsOpenThroughAWithdrawalConflictsOnlyOverItsOwnRoot() {
+    area("create", "barge");
+    area("grant", "barge", "yard", "read");
+    Database yard = connect(yard());
+
+    try (var tx = yard.begin()) {
+      tx.put(tx.root("main").orElseThrow(), tx.get(ferry));
+      area("grant", "barge", "yard", "none");
+      yard.read(View::roots);
+      owner.write(other -> other.removeRoot(neighbourOf("main")));
+
+      tx.commit();
     }
   }
 
@@ -277,6 +292,15 @@ class GroupRootsTest extends AreaFixture {
       yard.write(tx -> tx.put(tx.root("main").orElseThrow(), tx.get(ferry)));
     }
     assertThat(owner.read(View::roots)).isEqualTo(all);
+  }
+
+  /** A hidden root in the same bucket. */
+  private static String neighbourOf(String root) {
+    return IntStream.range(0, 500)
+        .mapToObj(i -> "SECRET-" + i)
+        .filter(name -> Roots.bucketOf(name) == Roots.bucketOf(root))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void set(Transaction tx, String name, long id) {
