@@ -26,6 +26,8 @@ Nodes crash, freeze and are cut off, and workstations go offline. Six seeds in t
 - [A late grant left a new object in another ship](../bugs/a-late-grant-left-an-object-in-another-ship.md): fixed.
 - [A group cannot save its edit of a lost area that is back](../bugs/a-hidden-area-shut-a-groups-file.md): open. Until it is fixed, the simulation does not demand that save of a group.
 
+One lead is not traced. With the last fix below undone, seed 435 failed in another way: after a take-over, a group's file with edits of a granted area was not carried over, because it read an empty page of a withdrawn one. That looks like an edit's seal, so the present code may fail so too.
+
 ## Does it find faults?
 
 On 0.7.0, with the notes of withdrawals left out, all of the first 24 seeds fail. In 16 a group is sent what it may not see, and in 8 it cannot open its session file.
@@ -41,12 +43,12 @@ Then each of these fixes was undone alone, by changing a line or two. The seeds 
 | [A root in an edit counts as outside](../bugs/root-in-an-edit-leaked-its-object.md) | A group is sent the firm's object | 12 of 16 | 3, 35, 51, 67 |
 | [A group gets its own roots](../bugs/a-group-saw-the-names-of-other-ships.md) | It is sent other ships' names | 8 of 8 | 3, 19, 35, 51 |
 | A group reads the log past commit 2^40 | It is denied the log | 4 of 16 | 3, 19, 195, 211 |
-| [A late grant](../bugs/a-late-grant-left-an-object-in-another-ship.md) | An object is in the wrong area | 3 of 32 | 163, 291, 435 |
+| [A late grant](../bugs/a-late-grant-left-an-object-in-another-ship.md) | An object is in the wrong area | 2 of 32 | 163, 291 |
 
 ## Runs and cost
 
 The 250 seeds that belong to the first 4,000 pass. They made 5,010 withdrawals, 231 take-overs that lost 105 ships, 1,058 offline edits and 3,591 saves, and 76,196 answers told of an area.
-They took 231 s on four shared cores, so about a minute is expected on 16 threads. That was not measured. An earlier form passed the seeds 1 to 300. Thousands have not been run.
+They took 150 and 231 s in two runs on four shared cores, so up to a minute is expected on 16 threads. That was not measured. An earlier form passed the seeds 1 to 300. Thousands have not been run.
 
 ## Not covered
 
