@@ -9,6 +9,7 @@
 - [`oo7` against 0.6.0](oo7-against-0.6.0.md)
 - [A returning node, and a restart of all, on six servers](returning-and-restarting.md)
 - [Review of the tests that changed beside the work on speed](review-of-the-tests-changed-for-speed.md)
+- [Review of the tests that changed with the later fixes of 0.8.0](review-of-the-tests-changed-with-the-later-fixes.md)
 - [Strictness that was given back](strictness-that-was-given-back.md)
 - [The figures of 0.8.0 on one machine](the-figures-of-0-8.md)
 - [The peak for minutes, on six servers](the-peak-for-minutes.md)

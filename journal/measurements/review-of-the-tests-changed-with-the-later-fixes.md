@@ -42,3 +42,5 @@ An independent model reviewer read every change to an existing test, checker, wo
 | A sum throws during a large undo | A refusal for a wrong total. It stays an open bug |
 | The failure model and the limits | Unchanged |
 | All others | As strong or stronger |
+
+The expected failures, the deleted case of a merge, the renewal's message and the wording have since been mended, and the wait after a take-over is a known issue. The rest is in [open work](../open-work.md).

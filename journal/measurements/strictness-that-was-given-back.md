@@ -4,7 +4,7 @@ A review of 0.7.0 listed tests that had come to ask less. This is what became of
 
 | what was lost | now |
 |---|---|
-| A hang or a violation could pass for an expected failure | `Violation` is no `AssertionError` any more, which mends every script of the simulation at once. Six expected failures in other modules still accept any failed assertion |
+| A hang or a violation could pass for an expected failure | `Violation` is no `AssertionError` any more, which mends every script of the simulation at once. Sixteen expected failures there, and four elsewhere, still accept any failed assertion |
 | No view had its age checked after a rewind | The check resumes for each client once it has had a fresh answer |
 | The simulation and the audit created only with keys, and they and the torture run wrote only by `modify` | All draw both ways. The torture run keeps `modify` for edits that it will redo, since it counts a refusal as an error |
 | The audit's plain `put` always read first | Only in edits, which need that |

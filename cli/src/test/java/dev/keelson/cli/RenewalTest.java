@@ -115,8 +115,9 @@ class RenewalTest {
     ClusterFolder cluster = earlierReleasesFolder();
     Files.move(cluster.nodeFolder(3), scratch.resolve("on its machine"));
 
-    renew(cluster, 1, 2).succeeds();
+    Run renewal = renew(cluster, 1, 2);
 
+    assertThat(renewal.succeeds() + renewal.err()).contains("none answers");
     assertThat(refusesOldPeers(cluster, 1)).isFalse();
   }
 

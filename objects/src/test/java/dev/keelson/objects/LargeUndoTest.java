@@ -479,10 +479,12 @@ class LargeUndoTest {
     private static final long serialVersionUID = 1;
   }
 
+  static final class SumWasRefused extends RuntimeException {}
+
   @Test
   @ExpectedToFail(
       value = "Nothing says how much of an addition was for which object",
-      withExceptions = UndoIncompleteException.class)
+      withExceptions = SumWasRefused.class)
   void aSumCountsTheObjectsThatAreBackAfterEveryPart() {
     draw(new Random(9));
     long mistake =
@@ -496,6 +498,8 @@ class LargeUndoTest {
     try (var first = db.history().asOf(mistake + 1)) {
       assertThat(register.entries(first)).hasSameSizeAs(table.all(first).toList());
       assertThat(count.get(first)).isEqualTo(table.all(first).count());
+    } catch (UndoIncompleteException e) {
+      throw new SumWasRefused();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,15 @@ class UnseenModifyTest {
 
     assertThat(askedByMerge()).isEmpty();
     assertThat(saved()).isEqualTo(new Pipe("riser", 300));
+  }
+
+  @Test
+  void afterMoreUnseenChangesThanAMergeReadsItAsksAboutEveryField() {
+    IntStream.range(0, 110).forEach(this::colleagueSetsBore);
+    renameByModify();
+    colleagueSetsBore(300);
+
+    assertThat(askedByMerge()).containsExactlyInAnyOrder("name", "bore");
   }
 
   static final class AskedNeedlessly extends RuntimeException {}

@@ -30,6 +30,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class ChoiceOfGatewayTest {
   private static final int WORKSTATIONS = 72;
 
+  static final class WorkstationsStayed extends RuntimeException {}
+
   private Scene scene;
   private List<User> users;
   private boolean nodesAreAlike = true;
@@ -50,7 +52,7 @@ final class ChoiceOfGatewayTest {
   @Test
   @ExpectedToFail(
       value = "A somewhat slower peer raises the median that the node is judged by",
-      withExceptions = AssertionError.class)
+      withExceptions = WorkstationsStayed.class)
   void workstationsLeaveARobbedNodeAmongUnequalOnes() {
     nodesAreAlike = false;
     Scene.onSeeds(60, () -> workstationsLeaveANodeThatLosesAThirdOfItsTimeAndKeepTheirCaches(3));
@@ -67,7 +69,9 @@ final class ChoiceOfGatewayTest {
     stealFrom(slow.program(), 20 * SECONDS);
     scene.world.run(5 * SECONDS);
 
-    assertThat(slow.measure("sessions")).isLessThan(before / 3);
+    if (slow.measure("sessions") >= before / 3) {
+      throw new WorkstationsStayed();
+    }
     assertThat(scene.total("sessions_opened")).isLessThanOrEqualTo(2 * WORKSTATIONS);
     assertThat(misses()).isEqualTo(misses);
   }

@@ -106,7 +106,7 @@ final class NextRunOfflineTest {
   @Test
   @ExpectedToFail(
       value = "The edit rests on a commit at which the cache file knows no object",
-      withExceptions = UnavailableException.class)
+      withExceptions = SessionWasUnreadable.class)
   void aReopenedSessionIsReadableThoughTheCacheFileLacksWhatItsEditRead() throws IOException {
     long other = colleague.create(1)[0];
     User laptop = start(folder);
@@ -123,8 +123,14 @@ final class NextRunOfflineTest {
     User next = start(afterCrash);
     assertThat(readOffline(next, other)).containsExactly(0);
     EditingSession reopened = next.call(db -> db.edit(afterCrash.resolve("edits"), (_, _) -> {}));
-    assertThat(next.<byte[]>call(_ -> reopened.offline().get(other))).containsExactly(0);
+    try {
+      assertThat(next.<byte[]>call(_ -> reopened.offline().get(other))).containsExactly(0);
+    } catch (UnavailableException e) {
+      throw new SessionWasUnreadable();
+    }
   }
+
+  static final class SessionWasUnreadable extends RuntimeException {}
 
   private long[] fillLargeFile() {
     long[] meshes =

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A take-over or a switch-over that stops midway. */
 class UnfinishedSiteChangeTest {
@@ -38,6 +39,8 @@ class UnfinishedSiteChangeTest {
   private final List<Machine> yard = sites.main();
   private final User ann = scene.connectAnywhere();
   private final long counter = ann.create(1)[0];
+  private boolean passesValues;
+  private boolean isAcknowledged;
 
   @BeforeEach
   void addSecondSite() {
@@ -93,15 +96,42 @@ class UnfinishedSiteChangeTest {
   @CsvSource({"1, false", "100000, false", "1, true"})
   void noCommitRestsOnAShardThatOnlyOneNodeHasAfterATakeOver(int bytes, boolean isOfAnotherShard) {
     long target = isOfAnotherShard ? objectInAnotherShard() : counter;
+    writeAfterATakeOverByOneNode(target, bytes);
+
+    assertThat(isAcknowledged).isFalse();
+    passesValues = true;
+    scene.await("the commit", () -> isAcknowledged);
+
+    Machine ahead = sites.second().getFirst();
+    ahead.replaceDisk(new Disk());
+    ahead.start();
+    assertThat(scene.connect(sites.second().get(1)).read(target)).isEqualTo(7);
+  }
+
+  static final class HeldByAnotherShard extends RuntimeException {}
+
+  @Test
+  @ExpectedToFail(
+      value = "Salvage goes back to one moment, so that commit would be lost with the one disk",
+      withExceptions = HeldByAnotherShard.class)
+  void aShardThatLagsAfterATakeOverStopsOnlyTheCommitsThatNeedIt() {
+    writeAfterATakeOverByOneNode(objectInAnotherShard(), 1);
+
+    if (!isAcknowledged) {
+      throw new HeldByAnotherShard();
+    }
+  }
+
+  /** The other mirrors lack the counter's last value, and get it once values pass. */
+  private void writeAfterATakeOverByOneNode(long target, int bytes) {
     Machine ahead = sites.second().getFirst();
     List<Machine> behind = sites.second().subList(1, 3);
     behind.forEach(mirror -> mirror.program().freeze());
-    boolean[] passesValues = {false};
     cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return passesValues[0]
+            return passesValues
                 || !(message instanceof PeerMessage.ReadResult)
                 || from == to
                 || !behind.contains(cluster.machine(to));
@@ -116,23 +146,15 @@ class UnfinishedSiteChangeTest {
             TakeOverPlan.Ready.class,
             plan -> assertThat(plan.candidate().held().commit()).isEqualTo(last));
     User bob = scene.connect(ahead, _ -> TwoSites.optionsFor(List.of(ahead)));
-    boolean[] isAcknowledged = {false};
     var _ =
         bob.start(
             db -> {
               db.write(tx -> tx.overwrite(target, Arrays.copyOf(new byte[] {7}, bytes)));
-              isAcknowledged[0] = true;
+              isAcknowledged = true;
               return 0;
             });
 
     world.run(10 * SECONDS);
-    assertThat(isAcknowledged[0]).isFalse();
-    passesValues[0] = true;
-    scene.await("the commit", () -> isAcknowledged[0]);
-
-    ahead.replaceDisk(new Disk());
-    ahead.start();
-    assertThat(scene.connect(behind.getFirst()).read(target)).isEqualTo(7);
   }
 
   private long objectInAnotherShard() {
