@@ -102,10 +102,10 @@ class UnfinishedSiteChangeTest {
     passesValues = true;
     scene.await("the commit", () -> isAcknowledged);
 
-    Machine ahead = sites.second().getFirst();
+    Machine ahead = sites.main().getFirst();
     ahead.replaceDisk(new Disk());
     ahead.start();
-    assertThat(scene.connect(sites.second().get(1)).read(target)).isEqualTo(7);
+    assertThat(scene.connect(sites.main().get(1)).read(target)).isEqualTo(7);
   }
 
   static final class HeldByAnotherShard extends RuntimeException {}
