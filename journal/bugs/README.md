@@ -33,6 +33,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A large undo shows half a state](a-large-undo-shows-half-a-state.md)
 - [A large undo stopped half done at a claimed set](a-large-undo-stopped-at-a-claimed-set.md)
 - [A late grant left a new object in another ship](a-late-grant-left-an-object-in-another-ship.md)
+- [A load's notice stayed for ever](a-loads-notice-stayed-for-ever.md)
 - [A long client name waited for the timeout](a-long-client-name-waited-for-the-timeout.md)
 - [A map with lists for keys refused its first set](a-map-refused-its-first-set.md)
 - [A merge asked about a field that a modify had left alone](a-merge-asked-about-a-field-that-a-modify-left.md)
@@ -61,6 +62,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A renewal took silence for "no node is left out"](a-renewal-took-silence-for-all-nodes.md)
 - [A shard that was opened again could repeat a lost one's ids](a-reopened-shard-repeated-ids.md)
 - [A repeated revert took back a colleague's work](a-repeated-revert-undid-a-colleague.md)
+- [The rerun of a read lost its snapshot, and failed](a-rerun-of-a-read-lost-its-snapshot.md)
 - [A restarted rehearsal forgot the names that its original had revoked](a-restarted-rehearsal-forgot-revoked-names.md)
 - [A restore numbered backwards](a-restore-numbered-backwards.md)
 - [A restore or a take-over brought back a withdrawn right](a-restore-or-take-over-revived-a-right.md)
@@ -92,11 +94,13 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [A sum's 1,000 notes lost an addition twice, and refused good undos](a-sums-notes-ran-out.md)
 - [A switch-over lost claims, and accepted mirrors that could not serve](a-switch-over-lost-claims.md)
 - [A switch-over that was cut short left no site that could serve](a-switch-over-that-was-cut-short.md)
+- [A switch-over was refused while `status` was healthy](a-switch-over-was-refused-while-status-was-healthy.md)
 - [A take-over forgot whom to keep out](a-take-over-forgot-whom-to-keep-out.md)
 - [After a long outage, a take-over needed the mirror that was down](a-take-over-needed-the-mirror-that-was-down.md)
 - [A right that was granted in a rehearsal went live unasked](a-trial-grant-went-live.md)
 - [A watch fell silent when a right was taken away](a-watch-fell-silent-at-a-withdrawal.md)
 - [A watch fetched its tables' definitions one by one](a-watch-fetched-its-tables-one-by-one.md)
+- [A withdrawn right returned in a promotion](a-withdrawn-right-returned-in-a-promotion.md)
 - [`addIndex` wrote with the square of the table's size](add-index-wrote-quadratically.md)
 - [A disk that ran short dropped all of its history at once](all-history-went-at-once.md)
 - [All mirrors gave up their state for values that were dropped](all-mirrors-gave-up-their-state-for-dropped-values.md)
@@ -162,6 +166,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [The object page disagreed with `get` and `query`](the-object-page-disagreed-with-get-and-query.md)
 - [The offline picture was given up before the next was whole](the-picture-was-given-up-too-soon.md)
 - [The second site confirmed a commit that a restore had lost](the-second-site-confirmed-what-a-restore-had-lost.md)
+- [The simulation closed a crashed client from outside its threads](the-simulation-closed-a-crashed-client-from-outside.md)
 - [The version of a large object fetched its value](the-version-of-a-large-object-fetched-its-value.md)
 - [Two event loops got one thread, and the tests hung](two-event-loops-got-one-thread.md)
 - [Two new nodes got one number](two-new-nodes-got-one-number.md)

@@ -22,8 +22,8 @@ Each tester had about half an hour.
 | changes | finds | what held |
 |---|---|---|
 | A group's roots and export, ids after recoveries, the new format of tables | 6, none a loss, a leak or a wrong answer. No group could create a table, 0.7.0 could use no new one, and a change of rights failed unrelated transactions | 13,176 commits on roots, 24 restores in a chain with 27,644 ids, and 34 faults in switch-overs |
-SECOND
-THIRD
+| Offline edits, the cache file, puts after a restore, large undos | 6, none a loss or a wrong answer. Two are fixed, and four are known issues. Three of those are regressions from 0.7.0 | 26 outages with about 1,100 saved edits, 168 cuts inside an edit, 30 random large undos, and two restores with 1,770 overwrites |
+| Switch-overs, take-overs and rights | 4. [Withdrawn rights returned](../bugs/a-withdrawn-right-returned-in-a-promotion.md) in two ways, so that fix was undone. [A node followed a dead leader for ever](../bugs/failed-redials-put-an-election-off.md), since the work on speed. Young mirrors all copy at once, as in 0.7.0 | |
 
 Nobody has tested the repairs of these finds.
 
@@ -33,6 +33,6 @@ Nobody has tested the repairs of these finds.
 - A merge lost a session's `table.remove` unasked, after a colleague had removed the member unseen and added it again. Seen once, and on 0.7.0 too.
 - Python's inserts under a unique index of times ran at a quarter of 0.7.0's rate, in one noisy run.
 - An update with a timeout of 2 s took 4 s, once, in a new JVM on slow disks. Three wiped mirrors took up to 66 s to count, and one logged nothing for 30 s.
-- A switch-over was refused as not up to date while `status` was healthy, once, in the drill's seed 136495. By reading, one allows 2 s of lag and the other 5.
 - `backup --help` does not say that an increment is refused once a take-over has lost its base.
+- `keelson get` prints the lagging total of a sum during a large undo. A part of such an undo may pass the limit of a transaction if a deleted index has nearly 64 MiB.
 - By reading: a hung read stops merges, and a redo cannot see a key that changes across two redos.

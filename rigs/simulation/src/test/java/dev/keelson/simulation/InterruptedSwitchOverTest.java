@@ -145,6 +145,18 @@ class InterruptedSwitchOverTest {
   }
 
   @Test
+  void aSwitchOverWaitsForMirrorsThatAreAMomentBehind() {
+    List<Machine> far = sites.second();
+    far.forEach(mirror -> mirror.program().freeze());
+    world.run(5 * SECONDS / 2);
+    world.after(SECONDS / 2, () -> far.forEach(mirror -> mirror.program().thaw()));
+
+    sites.switchOver();
+
+    scene.await("the new site's leader", () -> cluster.leader().filter(far::contains).isPresent());
+  }
+
+  @Test
   void aSwitchOverEndsWhileANodeOfTheNewSiteIsDown() {
     sites.second().getLast().crash();
     world.run(12 * SECONDS);

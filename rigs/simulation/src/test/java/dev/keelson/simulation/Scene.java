@@ -125,7 +125,12 @@ final class Scene {
    * failure does not stay with one seed.
    */
   static void onSeeds(int count, Runnable script) {
-    LongStream.rangeClosed(1, count).forEach(seed -> ScopedValue.where(SEED, seed).run(script));
+    onSeedsFrom(1, count, script);
+  }
+
+  static void onSeedsFrom(long first, int count, Runnable script) {
+    LongStream.range(first, first + count)
+        .forEach(seed -> ScopedValue.where(SEED, seed).run(script));
   }
 
   private static Tuning tuning(int nodes, int rememberedChanges, long retainedLogBytes) {

@@ -221,12 +221,12 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * Makes this the body's last attempt. If the one before lost its snapshot, this one is pinned
-   * now.
+   * If the attempt before lost its snapshot, this one is pinned now and is the body's last. After
+   * one that was only stale, this one has no pin yet, and so may lose its snapshot once.
    */
-  final void beLastAfter(Attempt earlier) {
-    mayRunAgain = false;
+  final void follow(Attempt earlier) {
     if (earlier.interrupted) {
+      mayRunAgain = false;
       pinned = true;
       announcePin();
     }

@@ -118,7 +118,7 @@ public final class Runner {
           new Attempt(session, shared.fetcher, cache, Attempt.ANY_PRESENT, shared.heat.forRead());
       attempt.stayAt(recent);
       if (earlier != null) {
-        attempt.beLastAfter(earlier);
+        attempt.follow(earlier);
       }
       earlier = attempt;
       long placed = attempt.snapshot();
@@ -198,7 +198,7 @@ public final class Runner {
       attempt.permit = permit;
       boolean first = earlier == null;
       if (earlier != null) {
-        attempt.beLastAfter(earlier);
+        attempt.follow(earlier);
       } else if (session.hasSite() || reads.prefersReruns(session.roundTrips.shortestNanos())) {
         attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.views.likelyHotObject() : 0);
       }

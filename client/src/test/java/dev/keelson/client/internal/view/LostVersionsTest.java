@@ -68,6 +68,27 @@ class LostVersionsTest extends ScriptedTest {
   }
 
   @Test
+  void soDoesOneThatLosesItInTheRerunOfAStaleRun() {
+    Database db = cluster.connect();
+    read(db, X);
+    set(1, X);
+    AtomicInteger runs = new AtomicInteger();
+    long sum =
+        db.read(
+            view -> {
+              long x = value(view, X);
+              if (runs.incrementAndGet() == 1) {
+                return x;
+              } else if (runs.get() == 2) {
+                cluster.model.floor = set(2, X, Y);
+              }
+              return x + value(view, Y);
+            });
+    assertThat(sum).isEqualTo(4);
+    assertThat(runs).hasValue(3);
+  }
+
+  @Test
   void aReadRunsTwiceAtMost() {
     Database db = cluster.connect();
     AtomicInteger runs = new AtomicInteger();
