@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * sites back, and without a leader it can take over.
  */
 final class SwitchOver {
+  private static final String BEHIND =
+      "The second site is not up to date, or its disks are still storing a backlog. See `keelson status`";
   private static final Refused HOLDING =
       new Refused(Reason.UNAVAILABLE, "The cluster is switching over to its second site");
 
@@ -35,6 +37,11 @@ final class SwitchOver {
 
   /** When the hold began, on the log's clock. */
   private long holdSinceMillis;
+
+  /** When a request first and last found the second site behind. */
+  private long behindSinceMicros;
+
+  private long askedMicros = Long.MIN_VALUE;
 
   /** Since when this node has led from the site that has given up its shards. */
   private long strandedSinceMicros = Long.MAX_VALUE;
@@ -95,13 +102,22 @@ final class SwitchOver {
       return new Refused(Reason.UNAVAILABLE, "The last change of leader or site is not over");
     } else if (!cut.isReady()
         || 1000 * (ledger.timeMillis() - cut.logMillis()) > MirrorLimits.SWITCH_MICROS / 2) {
-      return invalid(
-          "The second site is not up to date, or its disks are still storing a backlog. See `keelson status`");
+      return mayStillCatchUp() ? new Refused(Reason.UNAVAILABLE, BEHIND) : invalid(BEHIND);
     }
     holdUntilMicros = context.now() + MirrorLimits.SWITCH_MICROS;
     holdSinceMillis = ledger.timeMillis();
     deferred.numberAll();
     return HOLDING;
+  }
+
+  /**
+   * `status` is healthy a moment before the mirrors have stored all, so a request waits that out.
+   */
+  private boolean mayStillCatchUp() {
+    long now = context.now();
+    behindSinceMicros = now - MirrorLimits.SWITCH_MICROS > askedMicros ? now : behindSinceMicros;
+    askedMicros = now;
+    return now - behindSinceMicros < MirrorLimits.SWITCH_MICROS;
   }
 
   void onCut(Cut latest) {
