@@ -42,6 +42,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LongOutageTest {
   private static final class HistoryLost extends RuntimeException {}
 
+  private static final class SeveralWentAhead extends RuntimeException {}
+
   private static final int OUTAGE_COMMITS = 1000;
 
   private final Scene scene = new Scene(cluster -> cluster.found(4, 3, 3), 64 << 10);
@@ -306,6 +308,27 @@ class LongOutageTest {
     world.run(5 * SECONDS);
 
     assertThat(second).filteredOn(this::hasJumped).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Mirrors that restart on the checkpoint of their first copy keep no order",
+      withExceptions = SeveralWentAhead.class)
+  void onlyOneMirrorGoesFirstAfterACrashOfANewSite() {
+    Stream.of("", "", "").forEach(sites::addMirror);
+    scene.await("readiness", () -> sites.measure("mirror_ready") == 1);
+    cut = scene.leader().status().commitNumber();
+    sites.second().forEach(Machine::crash);
+    changeParts("during");
+    isStarved = _ -> true;
+
+    sites.second().forEach(Machine::start);
+    scene.await("a snapshot", () -> sites.second().stream().anyMatch(this::hasJumped));
+    world.run(5 * SECONDS);
+
+    if (sites.second().stream().filter(this::hasJumped).count() > 1) {
+      throw new SeveralWentAhead();
+    }
   }
 
   @Test
