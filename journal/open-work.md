@@ -11,7 +11,7 @@ What Keelson still lacks, and what the next change should know. Each entry of [t
 - **No fix has been tried** for the known issues of overloaded cores, distant updates, a frozen node, a lagging site node, locks during a transfer and busy carriers. A group's deletion beside a hidden foreign key needs [a check by the gateway](bugs/allowed-work-in-areas-is-refused.md).
 - **Known by reading, with no test:** groups share a gateway's sessions and the leader's reservations with the firm. A group's large undo must end within the history. A large undo stops at later work on what has yet to return, and makes thousands of calls.
   `promote` undoes a withdrawal in a rehearsal that no folder notes, if the original has granted that right anew. Index nodes are created after the check of areas, so a group's may go to its other area while a grant is on its way.
-- **[A review of the changed tests](measurements/review-of-the-tests-changed-with-the-later-fixes.md) left four points.** The simulation of areas excuses a group's edits of any lost area, which is more than its known issue, and once met an untraced block by a seal. No test has a query cut off among many large candidates, nor a main site that asks its mirrors for the commit log. The drill's seed 136495 failed on overloaded cores, by [a refusal that has since been mended](bugs/a-switch-over-was-refused-while-status-was-healthy.md), and has not run again.
+- **[A review of the changed tests](measurements/review-of-the-tests-changed-with-the-later-fixes.md) left four points.** The simulation of areas excuses a group's edits of any lost area, which is more than its known issue, and once met an untraced block by a seal. No test has a query cut off among many large candidates, nor a main site that asks its mirrors for the commit log. Tests that changed after that review have had none. The drill's seed 136495 failed on overloaded cores, by [a refusal that has since been mended](bugs/a-switch-over-was-refused-while-status-was-healthy.md), and has not run again.
   With no test either: by reading, an upload of over 10 s beside a hot object still starves. Few tests run on tables of format 3.
 - **Tests to build:** restores, tables, undo and site nodes in [the simulation of areas](measurements/areas-in-the-simulation.md); take-overs, slow mirrors, self-repair and failing system calls in the torture run; a rolling upgrade from 0.6.0, which the manual still promises.
 - **Strictness** has [mostly been given back](measurements/strictness-that-was-given-back.md). About a dozen scripts still pass only on some seeds. The model of a widened link between sites [has no test of its own](measurements/review-of-the-tests-changed-for-speed.md), and two-site seed 476 has not run since it was mended. The torture checker can raise a false alarm across machines with skewed clocks.

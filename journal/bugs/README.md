@@ -131,6 +131,7 @@ An entry tells how things stood when it was written. [The known issues](../../do
 - [After a restore, a kept edit returned in another area](kept-edit-returned-in-another-area.md)
 - [The loaders of one table took turns](loaders-of-one-table-took-turns.md)
 - [A group's locks and claims outlasted its right](locks-and-claims-outlasted-a-withdrawal.md)
+- [New mirrors that had crashed all copied at once](new-mirrors-all-copied-at-once.md)
 - [A node on a new disk hid the areas](new-node-hid-the-areas.md)
 - [Offline edits went by stale areas](offline-edits-went-by-stale-areas.md)
 - [An offline object went to the area that was open last](offline-object-went-to-the-last-area.md)

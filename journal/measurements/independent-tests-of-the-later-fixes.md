@@ -23,7 +23,7 @@ Each tester had about half an hour.
 |---|---|---|
 | A group's roots and export, ids after recoveries, the new format of tables | 6, none a loss, a leak or a wrong answer. No group could create a table, 0.7.0 could use no new one, and a change of rights failed unrelated transactions | 13,176 commits on roots, 24 restores in a chain with 27,644 ids, and 34 faults in switch-overs |
 | Offline edits, the cache file, puts after a restore, large undos | 6, none a loss or a wrong answer. Two are fixed, and four are known issues. Three of those are regressions from 0.7.0 | 26 outages with about 1,100 saved edits, 168 cuts inside an edit, 30 random large undos, and two restores with 1,770 overwrites |
-| Switch-overs, take-overs and rights | 4. [Withdrawn rights returned](../bugs/a-withdrawn-right-returned-in-a-promotion.md) in two ways, so that fix was undone. [A node followed a dead leader for ever](../bugs/failed-redials-put-an-election-off.md), since the work on speed. Young mirrors all copy at once, as in 0.7.0 | |
+| Switch-overs, take-overs and rights | 4. [Withdrawn rights returned](../bugs/a-withdrawn-right-returned-in-a-promotion.md) in two ways, so that fix was undone. [A node followed a dead leader for ever](../bugs/failed-redials-put-an-election-off.md), since the work on speed. Young mirrors all copy at once, as in 0.7.0 | 12 switch-overs with about 15,700 commits, and 11 cuts or kills. The first commit after six take-overs took at most 4 s |
 
 Nobody has tested the repairs of these finds.
 
@@ -35,4 +35,5 @@ Nobody has tested the repairs of these finds.
 - An update with a timeout of 2 s took 4 s, once, in a new JVM on slow disks. Three wiped mirrors took up to 66 s to count, and one logged nothing for 30 s.
 - `backup --help` does not say that an increment is refused once a take-over has lost its base.
 - `keelson get` prints the lagging total of a sum during a large undo. A part of such an undo may pass the limit of a transaction if a deleted index has nearly 64 MiB.
+- By reading, the wait after a take-over may last while a mirror is absent and the others lack recent history, since their floor waits for commits. One run with little room for history did not show it. No change of site has been tried beside nodes of 0.7.0 since those fixes.
 - By reading: a hung read stops merges, and a redo cannot see a key that changes across two redos.
