@@ -27,6 +27,11 @@ Each tester had about half an hour.
 
 Nobody has tested the repairs of these finds.
 
+## The programs of 0.7.0's bugs
+
+All 100 ran once at `d0c864a2`, and 94 passed. `ForeignKeyStopsAGroupsDeletions`, `LargeUndoShowsHalfAState`, `ManyLoadersOfOneTable` and `UnambiguousEditIsRefused` are known issues.
+`RolledBackSiteConfirmsALostCommit` and `UpdateIgnoresAnEditOfANumber` [expect what is no longer so](independent-tests-of-0-8.md).
+
 ## Leads
 
 - After a followed query's first report, or a `lock`, `offline()` can show an older state.
